@@ -49,7 +49,7 @@ def test_a_fence_that_failed_keeps_the_copy_held(c, copy_of):  # noqa: F811
         bank.answer = lambda name, verb, body: (
             (503, {}, {}) if body["generation"] == FENCE else answer(name, verb, body))
         for options in (["--replace"], []):
-            assert keel(c, "vm", "accept", "copy", "2-", *options, "--timeout", 3).returncode != 0
+            assert "has not said" in review(c, "copy", "2-", *options)["message"]
             assert "copy is halted" in keel(c, "vm", "start", "copy").stderr
         bank.answer = answer
         assert not review(c, "copy", "2-", "--replace")["held"]
@@ -67,7 +67,7 @@ def test_a_copy_knows_its_own_mark_after_a_lost_answer(c, copy_of):  # noqa: F81
             given = answer(name, verb, body)
             return (503, {}, {}) if name.endswith(".copied") and body["generation"] == 2 else given
         bank.answer = lose_the_marks_answer
-        assert keel(c, "vm", "accept", "copy", "1-1", "--replace", "--timeout", 3).returncode != 0
+        assert "has not said" in review(c, "copy", "1-1", "--replace")["message"]
         bank.answer = answer
         assert not review(c, "copy", "1-1", "--replace")["held"]
         assert "another copy" in review(c, "second", "1-1", "--replace")["risks"][0]["why"]
@@ -76,6 +76,7 @@ def test_a_copy_knows_its_own_mark_after_a_lost_answer(c, copy_of):  # noqa: F81
 def test_a_copy_from_before_the_first_outlet_for_calls_is_held(c, receiver, program, copy_of):  # noqa: F811
     teller = Relay(c, program, "--outlet", "default", receiver=receiver)
     copy_of(teller.name, "copy")
+    assert not review(c, "copy")["calls"]
     teller.restart("--outlet", "plain")
     assert teller.call(teller.place()).status == 201
     assert review(c, "copy", "--replace")["reason"] == "cannot_fence"
@@ -99,7 +100,7 @@ def test_an_original_that_was_only_called_can_be_replaced(c, program, copy_of): 
 
 
 @pytest.mark.network_faults
-def test_a_deleted_original_has_not_ended_until_its_hosts_know(start_cluster, program, tmp_path):  # noqa: F811
+def test_a_deleted_original_runs_until_its_hosts_know(start_cluster, program, tmp_path):  # noqa: F811
     cluster, others = start_cluster(hosts=5, stand_ins=False), ["h3", "h4", "h5"]
 
     def accept():
@@ -107,7 +108,8 @@ def test_a_deleted_original_has_not_ended_until_its_hosts_know(start_cluster, pr
         return json.loads(answer.body)
 
     with Receiver(cluster, tmp_path) as bank:
-        teller = Relay(cluster, program, "--outlet", "plain", "--hosts", "h1,h2,h3", receiver=bank.add_outlets())
+        bank.add_outlets()
+        teller = Relay(cluster, program, "--outlet", "plain", "--hosts", "h1,h2,h3")
         cluster.keel("vm", "export", teller.name, tmp_path / "export")
         cluster.keel("vm", "import", "copy", tmp_path / "export", hosts=",".join(others))
         cluster.dev("partition", "h1", "h2")
@@ -177,9 +179,8 @@ def test_a_recovery_that_loses_the_first_call_holds_the_vm(start_cluster, progra
 def recover_beside_cut_off_hosts(cluster, vm):
     """h1 and h2 run on."""
     cluster.dev("partition", "h1", "h2")
-    profile = cluster.profile.read_text().splitlines()
-    cluster.profile.write_text("\n".join(
-        line for line in profile if not any(cluster.servers[host]["address"] in line for host in ("h1", "h2"))))
+    away = "|".join(cluster.servers[host]["address"] for host in ("h1", "h2"))
+    cluster.profile.write_text(re.sub(f".*({away}).*\n", "", cluster.profile.read_text()))
 
     def recovered():
         if plan := json.loads(keel(cluster, "vm", "recover", vm, "--json").stdout).get("plan"):

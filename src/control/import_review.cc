@@ -58,7 +58,9 @@ class Review : public std::enable_shared_from_this<Review> {
       if (replacing() && !origin_.id)
         return done_(fail(Errc::conflict, reason::kNoOriginal,
                           "the import of {} did not name an original to replace", name()));
-      origin_.id ? look_for_other_copy() : ask_services();
+      if (origin_.id) return look_for_other_copy();
+      allow_for_later_calls();
+      ask_services();
     });
   }
 
@@ -76,8 +78,7 @@ class Review : public std::enable_shared_from_this<Review> {
     secrets_ = Secrets(state);
     ancestors_ = lineage::of_original(state);
     if (state.program) call_outlets_ = http_outlets_in(state.program->environment);
-    // The original may have made or taken its first call after the export.
-    has_calls_ = has_calls_ || !ports_.outlets.names_for_calls().empty();
+    last_restart_ = lineage::last_restart(state);
     OutletNames outlets = state.outlets_in_use();
     in_use_ = outlets.size();
     add_missing(outlets, ports_.outlets.names());
@@ -131,7 +132,7 @@ class Review : public std::enable_shared_from_this<Review> {
       } else if (cases_.empty() && rebuilt_between(origin_.generation, request_.copy.generation)) {
         other_copy_ = "the lease store was rebuilt, and may have forgotten another copy of " + origin_.name;
       }
-      origin_.end ? ask_services() : look_for_original();
+      look_for_original();
     };
     copy_marks::find_other(ports_.leases, origin_.id, request_.copy.id, ancestors_.sole, looked);
   }
@@ -149,14 +150,22 @@ class Review : public std::enable_shared_from_this<Review> {
     const auto found = [this, self = shared_from_this()](const Result<Original>& original) {
       if (!original) return done_(unanswered(original.error()));
       original_ = *original;
+      allow_for_later_calls();
       // Hosts that have missed the deletion meet the fence with their swaps, but nothing stops their calls.
-      if (original_.fate == Fate::ended || (original_.fate == Fate::deleted && !has_calls_))
+      if (!origin_.end && (original_.fate == Fate::ended || (original_.fate == Fate::deleted && !has_calls_)))
         origin_.end = {*original_.forced};
       if (const std::string why = why_no_fence(); !why.empty())
         return done_(fail(Errc::conflict, reason::kCannotFence, "{}, or use --beside-original", why));
       ask_services();
     };
     find_original(node_, ports_.leases, origin_, found);
+  }
+
+  // The original may have made or taken its first call after the export, unless its holder says otherwise.
+  void allow_for_later_calls() {
+    const bool has_none = original_.no_calls_since == last_restart_ &&
+                          original_.forced <= origin_.generation && other_copy_.empty();
+    has_calls_ = has_calls_ || (!has_none && !ports_.outlets.names_for_calls().empty());
   }
 
   // Empty unless the original is to be replaced, and could still pay once its streams are fenced.
@@ -352,7 +361,8 @@ class Review : public std::enable_shared_from_this<Review> {
   Secrets secrets_;
   std::vector<RequestKey> taken_requests_;
   lineage::Ancestors ancestors_;
-  OutletNames call_outlets_;  // The export's.
+  OutletNames call_outlets_;  // This and the next are the export's.
+  uint64_t last_restart_ = 0;
   Original original_;
   std::string other_copy_;  // As in Reviewed.
   std::vector<Case> cases_;

@@ -21,6 +21,7 @@ void take_status(const VmStatus& vm, Original& original) {
   for (const StreamStatus& stream : vm.streams) {
     if (stream.checked) original.senders[stream.outlet] = vm.generation;
   }
+  original.no_calls_since = vm.no_calls_since;
   if (!vm.program || !vm.restarting.empty()) return;
   // Calls can outlast the program that had their outlet.
   const OutletNames outlets = http_outlets_in(vm.program->environment);

@@ -21,6 +21,7 @@ struct Original {
   // The rest is known only if its holder has answered.
   std::map<std::string, std::optional<Generation>> senders;  // That opened each outlet's stream.
   std::optional<OutletNames> call_outlets;                   // All at which it has calls, or can make any.
+  std::optional<uint64_t> no_calls_since;                    // As in VmStatus.
 };
 
 // Whether the lease store has been rebuilt between these two generations of one line of VMs.

@@ -11,6 +11,9 @@ twice. A forced recovery that lost the release did the same.
 outlets that has now, and assumes all of them if it gets no answer. A note in the lease store that a VM has made calls would hold fewer, but a new
 cluster and a rebuilt store would both lack it.
 
+The first version held every copy, which also stopped the plain replacement of a VM that only makes swaps. Now the holder of a running original can
+confirm that it has had no call, and no restart since the export. Release numbers could not show that, because going back uses one again.
+
 **Cost.** In a cluster with outlets for calls, a VM that only makes swaps needs `--calls` too, after an import, a restore, a forced recovery or a
 refill of two emptied replicas. A restore into a new cluster that has an HTTP outlet needs `--withdrawn` with `--replace`.
 

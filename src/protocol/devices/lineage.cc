@@ -40,7 +40,7 @@ bool has_ancestors(const DeviceState& state) {
 }
 
 std::string unstarted_value(const DeviceState& state) {
-  return protobuf::encode(Unstarted{.last_restart = state.restarts.empty() ? 0 : state.restarts.back().id});
+  return protobuf::encode(Unstarted{.last_restart = last_restart(state)});
 }
 
 }  // namespace
@@ -80,6 +80,10 @@ device::Extension only_copy_of(VmId original, const std::map<std::string, uint64
     ancestor.accepted_until.push_back(last);
   }
   return extension_of(ancestor);
+}
+
+uint64_t last_restart(const DeviceState& state) {
+  return state.restarts.empty() ? 0 : state.restarts.back().id;
 }
 
 void await_start(DeviceState& state) {

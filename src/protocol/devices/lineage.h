@@ -22,6 +22,8 @@ void add_original(DeviceState& state, VmId original);
 // `accepted_until` has the guest's number for the last swap that it may repeat, by outlet.
 device::Extension only_copy_of(VmId original, const std::map<std::string, uint64_t>& accepted_until);
 
+uint64_t last_restart(const DeviceState& state);  // Its id, or 0.
+
 // A copy sends nothing until it is first started, so that one can be imported only to look at it.
 void await_start(DeviceState& state);
 bool awaits_start(const DeviceState& state);

@@ -9,6 +9,7 @@
 #include "protocol/devices/import.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inbox_tables.h"
+#include "protocol/devices/lineage.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -373,6 +374,9 @@ void Primary::describe(VmStatus& status) const {
   streams_.describe(status);
   calls_->describe(status);
   status.pending = pending_outputs();
+  if (state.program && http_outlets_in(state.program->environment).empty() &&
+      !inbox_notes::was_called(state) && !restart_)
+    status.no_calls_since = lineage::last_restart(state);
   status.open_requests = inbox_.open_requests();
   status.queued_requests = inbox_.untaken_requests();
   status.stuck_requests = inbox_.older_than(timing::kSubmit);

@@ -144,7 +144,9 @@ struct VmStatus {
   uint64_t open_calls = 0;
   uint64_t calls_in_doubt = 0;
   bool held_for_calls = false;  // It waits for an operator to accept that it may repeat some.
-  bool drill = false;           // It was restored only to be looked at, and nothing of its reaches an outlet.
+  // The id of its latest restart, if its program can make no call, and no VM has ever called it.
+  std::optional<uint64_t> no_calls_since;
+  bool drill = false;  // It was restored only to be looked at, and nothing of its reaches an outlet.
   std::optional<BackupStatus> backup;                 // Nothing unless it is chosen for backups.
   bool worth_backing_up = false;                      // It is known to be neither a drill nor half imported.
   std::optional<std::vector<PendingOutput>> pending;  // A holder of 0.5.0 does not say.
