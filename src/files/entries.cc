@@ -109,6 +109,19 @@ void Volume::drop_entry(const Place& place) {
   touch(place.folder);
 }
 
+// The name keeps its place, so a listing that is under way gives it once.
+void Volume::replace_entry(const Place& place, Inode inode) {
+  const mode_t mode = load(inode).i_mode;
+  bool found = false;
+  each_entry(place.folder, place.from, [&](ext2_dir_entry& entry, uint64_t) {
+    found = entry.inode == place.inode && name_of(entry) == place.name;
+    if (found) point_to(entry, inode, mode);
+    return !found;
+  });
+  if (!found) throw Refusal{EIO};
+  touch(place.folder);
+}
+
 void Volume::change_parent(Inode folder, Inode from, Inode to) {
   each_entry(folder, 0, [to](ext2_dir_entry& entry, uint64_t) {
     if (name_of(entry) == "..") entry.inode = to;

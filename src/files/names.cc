@@ -129,6 +129,11 @@ void Volume::link(const Place& place, Inode file) {
 }
 
 void Volume::remove(const Place& place) {
+  drop_links(place);
+  drop_entry(place);
+}
+
+void Volume::drop_links(const Place& place) {
   const bool folder = is_folder(place.inode);
   if (folder) {
     bool empty = true;
@@ -136,7 +141,6 @@ void Volume::remove(const Place& place) {
     if (!empty) throw Refusal{ENOTEMPTY};
     add_links(place.folder, -1);
   }
-  drop_entry(place);
   add_links(place.inode, folder ? -2 : -1);
 }
 
@@ -153,11 +157,11 @@ void Volume::rename(const Place& from, const Place& to) {
   if (to.inode != 0) {
     if (holds(to.inode, from.folder)) throw Refusal{ENOTEMPTY};
     if (folder != is_folder(to.inode)) throw Refusal{folder ? ENOTDIR : EISDIR};
-    remove(to);
+    drop_links(to);
   }
   check_free({to.folder, to.name});
   drop_entry(from);
-  add_entry(to, from.inode, load(from.inode).i_mode);
+  to.inode != 0 ? replace_entry(to, from.inode) : add_entry(to, from.inode, load(from.inode).i_mode);
   set_stamp(from.inode, std::nullopt);
   if (folder) change_parent(from.inode, from.folder, to.folder);
 }

@@ -172,6 +172,8 @@ class Volume {
   void check_free(const Place& place);
   void add_entry(const Place& place, Inode inode, mode_t mode);
   void drop_entry(const Place& place);
+  void replace_entry(const Place& place, Inode inode);
+  void drop_links(const Place& place);  // For a name that is about to go. Throws ENOTEMPTY.
   template <class Visit>
   void each_entry(Inode folder, uint64_t from, Visit visit);
   void add_entries(Inode folder, uint64_t from, std::span<const Entry> entries);  // At least one.
