@@ -14,7 +14,7 @@ constinit std::array<Handler, 512> table{};
 // Any argument may point to a path that the runner is to show, or to a result.
 int64_t pass_to_runner(const vm::SystemCall& call) {
   for (const uint64_t argument : call.arguments) {
-    if (current_process().memory) current_process().memory->bring_in(argument, kPageSize);
+    if (current_process().memory) current_process().memory->bring_in(argument, kPageSize, PROT_WRITE);
   }
   return call_runner(vm::KernelCall::forward, &call);
 }

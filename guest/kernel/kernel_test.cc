@@ -72,6 +72,10 @@ TEST_P(Kernel, AGuestPaysForTheKernelOnlyOnceItNeedsIt) {
   EXPECT_EQ(ask("write", 0, 1000, 1), 0);
 }
 
+TEST_P(Kernel, ItIsNeverLoadedOverAMapping) {
+  EXPECT_EQ(run_in_vm("grown-before-kernel", 0).console, "done\n");
+}
+
 TEST_P(Kernel, CpuidHidesWhatTheNextHostMayLack) {
   if (syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1L) != 0) GTEST_SKIP() << "this processor cannot trap cpuid";
   const int64_t vendor = ask("cpuid", 0);

@@ -17,8 +17,8 @@ class Memory {
 
   // Makes the address space show this memory. The functions below are for the one that it shows.
   virtual void enter() = 0;
-  // Gives the absent pages among these their bytes. False if there were none.
-  virtual bool bring_in(uint64_t address, size_t size) = 0;
+  // Makes these pages ready for PROT_READ or PROT_WRITE. False if none was absent for that.
+  virtual bool bring_in(uint64_t address, size_t size, int access) = 0;
   virtual vm::Region region_at(uint32_t page) const = 0;
   virtual int64_t prepare_for_child() = 0;  // 0, or -errno if there can be no other process.
   virtual std::shared_ptr<Memory> fork() = 0;

@@ -74,7 +74,8 @@ bool try_call(Thread& thread) {
 
 void on_fault(Thread& thread) {
   Memory* memory = thread.process->memory.get();
-  if (thread.turn.signal != SIGSEGV || memory == nullptr || !memory->bring_in(thread.turn.address, 1))
+  if (thread.turn.signal != SIGSEGV || memory == nullptr ||
+      !memory->bring_in(thread.turn.address, 1, PROT_WRITE))
     return raise_fault(thread);
   const int64_t time = now();
   turn_ends = std::clamp(turn_ends, time, time + kLongestTurn) + kTimeForPage;

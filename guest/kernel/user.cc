@@ -8,7 +8,7 @@ namespace {
 char* checked(uint64_t address, size_t size, int access) {
   while (call_runner(vm::KernelCall::allows, address, size, access) == 0) {
     Memory* memory = current_process().memory.get();
-    if (memory == nullptr || !memory->bring_in(address, size)) throw Failure{EFAULT};
+    if (memory == nullptr || !memory->bring_in(address, size, access)) throw Failure{EFAULT};
   }
   return reinterpret_cast<char*>(address);  // NOLINT(performance-no-int-to-ptr)
 }

@@ -133,7 +133,7 @@ Result<> write_core(const ReadMemory& read, uint32_t memory_pages, const std::fi
   const auto first = std::make_unique<StatePage>();
   read({0, 1}, first->bytes());
   GuestState& state = first->state;
-  if (state.format != kImageFormat && state.format != kPagedImageFormat) {
+  if (state.format != kImageFormat && !is_paged(state.format)) {
     return fail(Errc::conflict, "the guest has not run under this version, so its memory has no map yet");
   }
   AddressSpace space(state.page_table, memory_pages);

@@ -107,7 +107,8 @@ Result<Manifest> ExportFolder::finish(Manifest manifest) {
   if (devices && devices->state().import.open)
     return fail(Errc::conflict, "the import of {} is not finished, so nothing could be restored",
                 manifest.name);
-  manifest.needs_seventh_level = has_paged_memory() || (devices && needs_seventh_level(devices->state()));
+  manifest.needs_seventh_level =
+      vm::is_paged(memory_format()) || (devices && needs_seventh_level(devices->state()));
   manifest_ = manifest;
   if (naming_ == Files::unnamed) return manifest;
   if (!std::ranges::all_of(files_, [](const Descriptor& file) { return fsync(*file) == 0; }))
@@ -131,10 +132,9 @@ Result<Bytes> ExportFolder::read_journal() const {
 
 Result<Journal> ExportFolder::read_devices() const { return read_journal().and_then(Journal::load); }
 
-bool ExportFolder::has_paged_memory() const {
+uint64_t ExportFolder::memory_format() const {
   uint64_t format = 0;
-  return pread(*files_[index_of(Space::memory)], &format, sizeof format, 0) > 0 &&
-         format == vm::kPagedImageFormat;
+  return pread(*files_[index_of(Space::memory)], &format, sizeof format, 0) > 0 ? format : 0;
 }
 
 Result<Manifest> ExportFolder::open() {

@@ -53,7 +53,7 @@ class ExportFolder {
   Result<Journal> read_devices() const;
 
   std::filesystem::path image(Space space) const;
-  bool has_paged_memory() const;  // See vm::kPagedImageFormat.
+  uint64_t memory_format() const;  // See vm::kImageFormat. 0 if it cannot be read.
 
  private:
   tl::unexpected<Error> io_error() const;

@@ -8,6 +8,7 @@
 #include "protocol/devices/stream.h"
 #include "protocol/wire/reasons.h"
 #include "protocol/wire/version.h"
+#include "vm/layout.h"
 
 namespace keel::cli {
 namespace {
@@ -68,15 +69,17 @@ class Import {
   Result<> check_level() {
     const Result<Journal> journal = Journal::load(end_.state);
     if (!journal) return pass_on(journal);
-    if (!request_.drill && !needs_seventh_level(journal->state()) && !folder_.has_paged_memory()) return {};
+    const uint64_t format = folder_.memory_format();
+    if (!request_.drill && !needs_seventh_level(journal->state()) && !vm::is_paged(format)) return {};
+    const auto needed = format == vm::kForkedImageFormat ? kEighthLevel : kSeventhLevel;
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");
     if (level.is_null()) return fail(Errc::unavailable, "the cluster's level is not known at present");
-    if (level >= kSeventhLevel) return {};
+    if (level >= needed) return {};
     return fail(Errc::conflict, reason::kOlderHost,
                 "the export needs level {}: upgrade every host, and run `keel host raise-level` first",
-                kSeventhLevel);
+                needed);
   }
 
   Result<> each_page(const std::function<Result<>(Space, uint32_t, const char*)>& visit) {

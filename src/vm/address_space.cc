@@ -6,7 +6,6 @@
 namespace keel::vm {
 namespace {
 
-constexpr uint32_t kMostRegions = 65'536;
 constexpr uint32_t kSpareRegions = 8;
 constexpr uint32_t kSpareForCalls = 5;  // Frames may take the rest.
 
@@ -25,8 +24,7 @@ AddressSpace::AddressSpace(PageTable& state, uint32_t memory_pages)
 
 PageRun AddressSpace::place_for_table(uint32_t memory_pages) {
   const uint32_t frames = memory_pages / frame_pages(memory_pages) + 1;
-  const uint32_t pages =
-      pages_for(frames * sizeof(uint32_t) + std::min(memory_pages, kMostRegions) * sizeof(Region));
+  const uint32_t pages = pages_for(frames * sizeof(uint32_t) + most_regions(memory_pages) * sizeof(Region));
   return pages <= kPagesBeforeGuest.count() ? kPagesBeforeGuest : PageRun{memory_pages - pages, memory_pages};
 }
 

@@ -28,7 +28,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
 static_assert(sizeof(OwedRecord::key) == limits::kKey &&
               sizeof(OwedRecord::outlet_name) > limits::kOutletName);
 
-inline constexpr uint64_t kChannelFormat = 8;
+inline constexpr uint64_t kChannelFormat = 9;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr const char* kCheckPatchesVariable = "KEEL_CHECK_PATCHES";  // See runner/patch_check.h.
 inline constexpr int kInterruptSignal = SIGALRM;
@@ -81,7 +81,8 @@ struct Control {
   std::atomic<uint32_t> outlets;  // This and the next two are written before the first lease.
   std::array<std::atomic<uint64_t>, limits::kOutlets> next_swap, oldest_open_swap;
   std::atomic<uint32_t> report_up;
-  std::atomic<uint32_t> allows_paging;  // MachineStart::allows_paging. Before the first lease.
+  std::atomic<uint32_t> allows_paging;         // MachineStart::allows_paging. Before the first lease.
+  std::atomic<uint32_t> allows_copy_on_write;  // Likewise.
   std::atomic<uint64_t>
       terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.

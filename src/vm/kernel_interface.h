@@ -97,6 +97,10 @@ enum class KernelCall : uint32_t {
   // fitted. Gives -ECANCELED if the copy began on another runner. After 0, for none, the runner tells of the
   // next.
   take_piece = 0x200,
+
+  // A runner older than wire version 8 gives -ENOSYS for these.
+  // (). Returns 0 if `set_kind` may be given kCopyOnWrite, and -ENOSYS while the cluster has older hosts.
+  start_copying_on_write = 0x1e3,
 };
 
 inline constexpr int64_t kHasPieces = 2;

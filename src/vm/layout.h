@@ -25,6 +25,12 @@ namespace keel::vm {
 inline constexpr uint64_t kImageFormat = 0x02'6d'65'6d'6c'65'65'6b;  // "keelmem", version 2.
 // The same, once the kernel may have made pages absent or started processes. A runner of 0.4.0 refuses it.
 inline constexpr uint64_t kPagedImageFormat = 0x03'6d'65'6d'6c'65'65'6b;
+// The same, once pages may be copied on write. A runner of 0.5.0 refuses it.
+inline constexpr uint64_t kForkedImageFormat = 0x04'6d'65'6d'6c'65'65'6b;
+constexpr bool is_paged(uint64_t format) {
+  return format == kPagedImageFormat || format == kForkedImageFormat;
+}
+
 inline constexpr uint32_t kFirstGuestPage = 0x20;
 inline constexpr uint32_t kEndOfPages = 1U << 31;
 
@@ -121,6 +127,22 @@ inline constexpr uint32_t kShared = 32;
 inline constexpr uint32_t kWithheld = 64;
 // The page allows nothing until the kernel has put the right bytes there, which it does at the first touch.
 inline constexpr uint32_t kAbsent = 128;
+// A copy of a file that allows no writes now, but may have had some.
+inline constexpr uint32_t kWasWritable = 256;
+// Another process has the same bytes here. The page may be read, but to a write it is absent.
+inline constexpr uint32_t kCopyOnWrite = 512;
+
+// The bits with which a page needs the kernel before it allows this access.
+constexpr uint32_t absent_for(uint32_t access) {
+  return access == PROT_WRITE ? kAbsent | kCopyOnWrite : kAbsent;
+}
+
+// What mprotect makes of a kind.
+constexpr uint32_t with_protection(uint32_t kind, uint64_t protection) {
+  const bool was_writable = (kind & kFromFile) != 0 && (kind & (PROT_WRITE | kWasWritable)) != 0;
+  return (kind & ~(kAnyAccess | kWasWritable)) | (protection & kAnyAccess) |
+         (was_writable && (protection & PROT_WRITE) == 0 ? kWasWritable : 0);
+}
 
 struct Region {
   PageRun pages;
@@ -137,6 +159,9 @@ struct PageTable {
 
 // The place of a small VM's page table.
 inline constexpr PageRun kPagesBeforeGuest{1, kFirstGuestPage};
+
+// A page table has room for at least so many regions: one for each page, up to Linux's limit.
+constexpr uint32_t most_regions(uint32_t memory_pages) { return std::clamp(memory_pages, 8192U, 65'536U); }
 
 inline constexpr int64_t kNever = INT64_MAX;
 

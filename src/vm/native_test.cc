@@ -46,6 +46,12 @@ TEST_P(Native, AReservationCostsOnlyWhatIsTouched) {
   EXPECT_THAT(too_much.console, HasSubstr("ran out of memory"));
 }
 
+TEST_P(Native, AMappingThatCannotBeMovedStaysAsItIs) {
+  EXPECT_EQ(run_in_vm("grown-table", 10).console, "error = 0\ndone\n");
+  EXPECT_THAT(run_in_vm("grown-table", 18).console,
+              EndsWith("does not fit in the memory\nerror = 12\ndone\n"));
+}
+
 TEST_P(Native, MemoryCallsGiveLinuxsResults) {
   expect_as_on_linux("bad-arguments");
   expect_as_on_linux("remap");

@@ -3,6 +3,7 @@
 
 #include <keel/guest.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -56,6 +57,9 @@ Scenarios::Scenarios(std::initializer_list<std::pair<const char*, void (*)(uint6
 void show(const char* expression, int64_t value) {
   std::printf("%s = %ld\n", expression, value == -1 ? -errno : value);
 }
+
+bool can_read(const char* page) { return error_of(syscall(SYS_rt_sigprocmask, 99, page, 0, 8)) != EFAULT; }
+bool can_write(char* page) { return syscall(SYS_rt_sigprocmask, 0, 0, page + 8, 8) == 0; }
 
 void ask_for_move() { std::puts("move me"); }
 

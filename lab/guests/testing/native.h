@@ -19,6 +19,10 @@ inline int error_of(void* result) { return error_of(reinterpret_cast<int64_t>(re
 #define SHOW(expression) show(#expression, (expression))
 void show(const char* expression, int64_t value);
 
+// These ask the kernel, and so take no signal. The second writes the mask of signals to bytes 8 to 15.
+bool can_read(const char* page);
+bool can_write(char* page);
+
 extern bool in_vm;
 extern char** given_arguments;
 

@@ -1,4 +1,5 @@
-// Scenarios for a heap or a mapping that grows, or cannot. They are only for a VM, and print what is wrong.
+// Scenarios for memory that grows towards a VM's limits. They are only for a VM, and print what is wrong.
+#include <fcntl.h>
 #include <keel/guest.h>
 #include <sys/mman.h>
 
@@ -43,6 +44,67 @@ void refused_heap(uint64_t child_lives) {
   if (error_of(sbrk(kMiB)) != 0) std::puts("the heap cannot grow");
 }
 
-const Scenarios kScenarios{{"refused-heap", refused_heap}};
+// The first reservation lies just below the kernel's addresses, and the thread is what loads the kernel.
+void grown_before_kernel(uint64_t) {
+  char* table = static_cast<char*>(mremap(map(kMiB, MAP_NORESERVE), kMiB, 4 * kMiB, MREMAP_MAYMOVE));
+  filled(table, 4 * kMiB);
+  std::thread([] {}).join();
+  check(table, 4 * kMiB);
+}
+
+void grown_table(uint64_t mib) {
+  const size_t size = mib * kMiB;
+  map(kMiB, MAP_NORESERVE);  // It is in the way.
+  char* table = filled(map(size, MAP_NORESERVE), size);
+  void* grown = mremap(table, size, size + kMiB, MREMAP_MAYMOVE);
+  show("error", error_of(grown));
+  check(grown == MAP_FAILED ? table : static_cast<char*>(grown), size);
+}
+
+// Both processes read the table, themselves and through the kernel.
+void read_after_fork(uint64_t mib) {
+  const size_t size = mib * kMiB;
+  const char* table = filled(map(size), size);
+  const auto read_all = [&] {
+    check(table, size);
+    if (write(open("/dev/null", O_WRONLY), table, size) < 0) std::perror("write");
+  };
+  const pid_t child = start_child(read_all);
+  read_all();
+  if (status_of(child) != 0) std::puts("the child has failed");
+}
+
+// The parent takes every page, and the child then every other one: more runs than the page table holds.
+void scattered_after_fork(uint64_t mib) {
+  const size_t size = mib * kMiB;
+  char* table = map(size);
+  const auto rewrite = [&](size_t step, char from, char to) {
+    for (size_t at = 0; at < size; at += step) {
+      if (std::exchange(table[at], to) != from) std::puts("a byte is wrong");
+    }
+  };
+  rewrite(4096, 0, 'a');
+  const Gate parent_wrote;
+  const Gate child_wrote;
+  const pid_t child = start_child([&] {
+    parent_wrote.pass();
+    rewrite(8192, 'a', 'c');
+    child_wrote.open();
+    parent_wrote.pass();
+    rewrite(kMiB, 'c', 'e');
+  });
+  rewrite(4096, 'a', 'b');
+  parent_wrote.open();
+  child_wrote.pass();
+  rewrite(kMiB + 4096, 'b', 'd');
+  parent_wrote.open();
+  if (status_of(child) != 0) std::puts("the child has failed");
+}
+
+const Scenarios kScenarios{{"refused-heap", refused_heap},
+                           {"grown-before-kernel", grown_before_kernel},
+                           {"grown-table", grown_table},
+                           {"read-after-fork", read_after_fork},
+                           {"scattered-after-fork", scattered_after_fork}};
 
 }  // namespace

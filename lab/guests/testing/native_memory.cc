@@ -1,7 +1,6 @@
 // Scenarios about mappings and their protections.
 #include <alloca.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -175,10 +174,6 @@ void bad_arguments(uint64_t) {
   madvise(const_cast<char*>(constant), kPage, MADV_DONTNEED);
   read_from(kConstant.data());
 }
-
-// These ask the kernel, and so take no signal.
-bool can_read(const char* page) { return error_of(syscall(SYS_rt_sigprocmask, 99, page, 0, 8)) != EFAULT; }
-bool can_write(char* page) { return syscall(SYS_rt_sigprocmask, 0, 0, page + 8, 8) == 0; }
 
 // Odd seeds work on a reservation.
 void random_calls(uint64_t seed) {

@@ -110,7 +110,8 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
           .sizes = guest_sizes(),
           .outlets = streams_.numbers(outlets),
           .clock = clock_in(journal_.state()),
-          .allows_paging = context_.level() >= kSeventhLevel};
+          .allows_paging = context_.level() >= kSeventhLevel,
+          .allows_copy_on_write = context_.level() >= kEighthLevel};
 }
 
 void Primary::start_machine() {

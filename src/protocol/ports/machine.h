@@ -192,6 +192,7 @@ struct MachineStart {
   GuestClock clock;   // From which a newly loaded program's goes on.
   // The memory may take the format that processes and lazy mappings need, which a host of 0.4.0 cannot run.
   bool allows_paging = true;
+  bool allows_copy_on_write = true;  // Likewise for pages that processes read together, and a host of 0.5.0.
 };
 
 struct Program;

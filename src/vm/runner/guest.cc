@@ -35,7 +35,7 @@ void Guest::resume() {
         {.next = control.next_swap.at(place), .oldest_open = control.oldest_open_swap.at(place)});
   memory_image_.read({0, 1}, state_page_.bytes());
   saved_state_ = state_page_;
-  if (state.format == kImageFormat || state.format == kPagedImageFormat) {
+  if (state.format == kImageFormat || is_paged(state.format)) {
     space_.open([this](PageRun run, char* out) { memory_image_.read(run, out); });
   } else if (state.format == kImageFormat1) {
     convert_format_1(memory_image_, state, space_);

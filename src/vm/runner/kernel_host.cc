@@ -13,9 +13,7 @@ extern "C" const char keel_kernel_image[], keel_kernel_image_end[], keel_service
 namespace keel::vm {
 namespace {
 
-// The stack, a guard, the kernel's program and then its heap.
-constexpr PageRun kStack{kKernelPages.first + 16, kKernelPages.first + 16 + pages_for(MiB)};
-constexpr uint64_t kBase = address_of(kStack.end + 16);
+constexpr uint32_t kGuardPages = 16;
 constexpr uint64_t kLeastRoom = 256 * KiB;  // For its stack and heap.
 
 // A stop in a call keeps only the control and status words, and the kernel should not have to know.
@@ -35,9 +33,15 @@ bool KernelHost::load() {
   const std::string_view file =
       state_.with_services != 0 ? std::string_view(keel_service_kernel_image, keel_service_kernel_image_end)
                                 : std::string_view(keel_kernel_image, keel_kernel_image_end);
-  const Executable kernel = read_executable(file, file.size(), kBase).value();
-  const uint32_t needed = pages_for(kernel.end() - kBase + kLeastRoom) + 3 * memory.space().frame_size();
-  if (memory.space().longest_free_run() < needed || memory.space().full()) {
+  // The stack, a guard, the kernel's program and then its heap. A runner of 0.5.0 may have let a mapping grow
+  // into the first of their addresses.
+  const uint32_t first = memory.space().region_at(kKernelPages.end - 1).pages.within(kKernelPages).first;
+  const PageRun stack_place{first + kGuardPages, first + kGuardPages + pages_for(MiB)};
+  const uint64_t base = address_of(stack_place.end + kGuardPages);
+  const Executable kernel = read_executable(file, file.size(), base).value();
+  const uint32_t needed = pages_for(kernel.end() - base + kLeastRoom) + 3 * memory.space().frame_size();
+  if (memory.space().longest_free_run() < needed || memory.space().full() ||
+      !memory.space().all_free({first, kKernelPages.end})) {
     if (!std::exchange(said_no_room_, true)) {
       guest_.note("threads, signals and descriptors need %lu KiB of free memory", address_of(needed) / KiB);
     }
@@ -54,13 +58,13 @@ bool KernelHost::load() {
     write(segment.p_vaddr, file.substr(segment.p_offset, segment.p_filesz));
     memory.set(pages, kMapped | protection_of(segment));
   }
-  memory.set(kStack, kMapped | PROT_READ | PROT_WRITE);
-  const std::string stack = first_stack(address_of(kStack.end), kernel, {{"kernel"}, {kBaselineCpu}});
-  write(address_of(kStack.end) - stack.size(), stack);
+  memory.set(stack_place, kMapped | PROT_READ | PROT_WRITE);
+  const std::string stack = first_stack(address_of(stack_place.end), kernel, {{"kernel"}, {kBaselineCpu}});
+  write(address_of(stack_place.end) - stack.size(), stack);
 
   state_.heap_start = state_.heap_end = address_of(pages_for(kernel.end()));
   state_.resting = guest_.registers;
-  guest_.registers = {.rsp = address_of(kStack.end) - stack.size(), .rip = kernel.entry};
+  guest_.registers = {.rsp = address_of(stack_place.end) - stack.size(), .rip = kernel.entry};
   guest_.state.asked_for_path = 0;
   guest_.state.kernel_version = kKernelVersion;
   trap_cpuid();
@@ -142,16 +146,16 @@ int64_t KernelHost::take_piece(uint64_t address, uint64_t size, bool amid_copy) 
   });
 }
 
-int64_t KernelHost::start_paging() {
-  if (channel().control.allows_paging != 0) guest_.state.format = kPagedImageFormat;
-  return guest_.state.format == kPagedImageFormat ? 0 : -ENOSYS;
+int64_t KernelHost::raise_format(uint64_t format, bool allowed) {
+  if (allowed) guest_.state.format = std::max(guest_.state.format, format);
+  return guest_.state.format >= format ? 0 : -ENOSYS;
 }
 
 int64_t KernelHost::set_kind(PageRun run, uint32_t kind) {
   const AddressSpace& space = guest_.memory.space();
-  if (guest_.state.format != kPagedImageFormat) return -ENOSYS;
+  if (!is_paged(guest_.state.format)) return -ENOSYS;
   if (run.empty() || space.leading(run, kMapped) != run) return -EINVAL;
-  kind = kMapped | (kind & (kAnyAccess | kFromFile | kShared | kAbsent));
+  kind = kMapped | (kind & (kAnyAccess | kFromFile | kShared | kAbsent | kWasWritable | kCopyOnWrite));
   const Region first = space.region_at(run.first);
   if (first.kind == kind && first.pages.contains(run)) return 0;
   const bool whole_regions =
@@ -248,7 +252,10 @@ bool KernelHost::serve_call() {
       break;
     }
     case KernelCall::start_paging:
-      result = start_paging();
+      result = raise_format(kPagedImageFormat, channel().control.allows_paging != 0);
+      break;
+    case KernelCall::start_copying_on_write:
+      result = raise_format(kForkedImageFormat, channel().control.allows_copy_on_write != 0);
       break;
     case KernelCall::set_kind:
       result = set_kind(pages_of(a, b), guest_.registers.rcx);

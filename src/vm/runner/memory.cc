@@ -58,9 +58,9 @@ bool Memory::allows(uint64_t address, uint64_t size, uint32_t access) const {
   const PageRun run = pages_of(address, size);
   met_absent_.reset();
   if (!in_address_space(address, size)) return false;
-  const PageRun allowed = space_.leading(run, access == PROT_READ ? kAnyAccess : access, kAbsent);
+  const PageRun allowed = space_.leading(run, access == PROT_READ ? kAnyAccess : access, absent_for(access));
   if (allowed == run) return true;
-  if ((space_.region_at(allowed.end).kind & kAbsent) != 0) met_absent_ = address_of(allowed.end);
+  if ((space_.region_at(allowed.end).kind & absent_for(access)) != 0) met_absent_ = address_of(allowed.end);
   return false;
 }
 
@@ -149,7 +149,7 @@ void Memory::open_ahead(uint64_t address) {
   const uint32_t page = load(place);
   // These are loaded together, and lie in one frame.
   const PageRun near{place, (place / Image::kMaxRead + 1) * Image::kMaxRead};
-  open_.open(page, sweeps_.fault_in(space_.leading(near, PROT_WRITE, kAbsent)));
+  open_.open(page, sweeps_.fault_in(space_.leading(near, PROT_WRITE, absent_for(PROT_WRITE))));
 }
 
 bool Memory::holds_zeros(uint32_t place) {

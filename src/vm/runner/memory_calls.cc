@@ -122,7 +122,8 @@ std::optional<PageRun> MemoryCalls::find_place(uint32_t count, bool sparse) cons
 }
 
 int64_t MemoryCalls::brk(uint64_t end, uint64_t heap_start, uint64_t& heap_end) {
-  if (end >= heap_start && end <= address_of(kKernelPages.end)) {
+  const uint32_t limit = kKernelPages.contains(page_of(heap_start)) ? kKernelPages.end : kEndOfReservations;
+  if (end >= heap_start && end <= address_of(limit)) {
     const PageRun more{pages_for(heap_end), pages_for(end)};
     if (more.empty()) {
       if (unmap({more.end, more.first})) heap_end = end;
@@ -197,7 +198,9 @@ int64_t MemoryCalls::mprotect(uint64_t address, uint64_t size, uint64_t protecti
                        !space_.image_page(run.end - 1) && !kKernelPages.contains(run);
   if (commits && !run.empty() && !space_.has_frames(guest_.reserved_frames())) return -ENOMEM;
   space_.for_each(run, [&](Region region) {
-    memory_.set(region.pages, (region.kind & ~kAnyAccess) | (protection & kAnyAccess));
+    memory_.set(region.pages, (protection & kBriefly) != 0
+                                  ? (region.kind & ~kAnyAccess) | (protection & kAnyAccess)
+                                  : with_protection(region.kind, protection));
   });
   return check_mapped(address, size);
 }
@@ -233,7 +236,7 @@ int64_t MemoryCalls::mremap(uint64_t address, uint64_t size, uint64_t new_size, 
     return may_replace(to) && affordable(to) ? move(old, to, region.kind) : -ENOMEM;
   }
   if (const PageRun more{old.end, old.first + count};
-      !more.empty() && space_.all_free(more) && affordable(more)) {
+      !more.empty() && space_.all_free(more) && may_replace(more) && affordable(more)) {
     map(more, region.kind);
     return start_of(old);
   }
@@ -241,9 +244,27 @@ int64_t MemoryCalls::mremap(uint64_t address, uint64_t size, uint64_t new_size, 
   return to && affordable(*to) ? move(old, *to, region.kind) : -ENOMEM;
 }
 
+// How many frames the target has yet to borrow. A call that is made again after a cut has some of them.
+uint32_t MemoryCalls::frames_to_copy(PageRun from, uint32_t to) {
+  uint32_t count = 0;
+  uint32_t page = to;
+  for_each_in_image(from, [&](PageRun part) {
+    page = std::max(page, to + (part.first - from.first));
+    for (; page < to + (part.end - from.first); page = space_.frame_around(page).end)
+      count += space_.image_page(page) ? 0 : 1;
+  });
+  return count;
+}
+
 int64_t MemoryCalls::move(PageRun from, PageRun to, uint32_t kind) {
+  const PageRun kept = from.within({from.first, from.first + to.count()});
+  const uint32_t frames = frames_to_copy(kept, to.first);
+  if (frames > 0 && !space_.has_frames(frames + guest_.reserved_frames())) {
+    guest_.note("refused mremap of a mapping whose copy does not fit in the memory");
+    return -ENOMEM;
+  }
   zero(to);
-  copy(from.within({from.first, from.first + to.count()}), to.first);
+  copy(kept, to.first);
   memory_.set(to, kind);
   unmap(from);
   return start_of(to);
@@ -259,8 +280,8 @@ int64_t MemoryCalls::discard(PageRun run, bool shared) {
       result = -EACCES;
     } else if ((region.kind & kFromFile) != 0) {
       // Linux would read the file again, which gives the same unless the guest has written these pages.
-      if ((region.kind & PROT_WRITE) == 0) return;
-      guest_.note("refused madvise(MADV_DONTNEED) on a writable copy of a file");
+      if ((region.kind & (PROT_WRITE | kWasWritable)) == 0) return;
+      guest_.note("refused madvise(MADV_DONTNEED) on a copy of a file that is or was writable");
       result = -EINVAL;
     } else if (shared || (region.kind & kShared) == 0) {
       zero(region.pages);

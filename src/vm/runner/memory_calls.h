@@ -38,6 +38,7 @@ class MemoryCalls {
   void map(PageRun run, uint32_t kind);
   bool unmap(PageRun run);
   void free_frames();
+  uint32_t frames_to_copy(PageRun from, uint32_t to);
   int64_t move(PageRun from, PageRun to, uint32_t kind);
   int64_t discard(PageRun run, bool shared);
 

@@ -19,7 +19,8 @@ void Protections::apply(PageRun run, uint32_t mask) const {
     space_.for_each(run, [mask](Region region) {
       // Only some processors can forbid reading a page that may be run, and all hosts must agree.
       const uint32_t access = (region.kind & kAbsent) != 0 ? PROT_NONE : region.kind & kAnyAccess;
-      set_protection(region.pages, (access == PROT_NONE ? PROT_NONE : access | PROT_READ) & mask);
+      const uint32_t withheld = (region.kind & kCopyOnWrite) != 0 ? PROT_WRITE : 0;
+      set_protection(region.pages, (access == PROT_NONE ? PROT_NONE : access | PROT_READ) & mask & ~withheld);
     });
   }
   for (const PageRun other : unlocked) set_protection(run.within(other), (PROT_READ | PROT_WRITE) & mask);

@@ -123,7 +123,8 @@ void TestVm::resume(Duration lease) {
                               terminate,
                               false,
                               {},
-                              allows_paging});
+                              allows_paging,
+                              allows_copy_on_write});
   machine->hold_swaps(holds_swaps);
   machine->show_inherited(inherited);
   send_pace();

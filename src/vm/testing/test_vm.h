@@ -78,6 +78,7 @@ class TestVm {
   std::optional<uint64_t> terminate;
   bool holds_swaps = false;
   bool allows_paging = true;
+  bool allows_copy_on_write = true;
   std::vector<InheritedSwap> inherited;
   ReadPages read_of_other_vms;
 

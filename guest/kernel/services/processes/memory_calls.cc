@@ -156,7 +156,7 @@ int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
   return in_parts(address, size, live, [&](Region own) -> int64_t {
     if ((protection & ~vm::kAnyAccess) != 0) return -EINVAL;
     if (own.kind == kUnmapped) return -ENOMEM;
-    const uint32_t kind = (own.kind & ~vm::kAnyAccess) | protection;
+    const uint32_t kind = vm::with_protection(own.kind, protection);
     if (kind != own.kind && (kind & kShared) != 0 && (kind & kFromFile) != 0)
       return refuse("mprotect of a file's mapping that processes share", EACCES);
     current_memory().set(own.pages, kind);
@@ -164,25 +164,37 @@ int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
   });
 }
 
-// Only the process's own zeros can be discarded. The runner knows what that means for other kinds.
+int64_t discard(Region own) {
+  const auto live = [](PageRun run) {
+    return forward(SYS_madvise, address_of(run.first), run.bytes(), MADV_DONTNEED);
+  };
+  // The runner refuses a copy of a file that may have been written, but does not know which are shared.
+  if ((own.kind & kFromFile) != 0) {
+    uint32_t shared = 0;
+    for_each_shared_file(own.pages, [&](PageRun part) { shared += part.count(); });
+    return shared == own.pages.count() ? 0 : live(own.pages);
+  }
+  return in_parts(
+      address_of(own.pages.first), own.pages.bytes(),
+      [&](uint64_t start, size_t bytes) {
+        current_memory().forget(run_of(start, bytes));
+        return live(run_of(start, bytes));
+      },
+      [](Region part) { return replace_record(part.pages, part.kind | kAbsent); });
+}
+
 int64_t sys_madvise(uint64_t address, size_t size, int advice) {
   // Generators of random numbers rely on it to notice a fork, and use other means if it fails.
   if (advice == MADV_WIPEONFORK) return refuse("madvise(MADV_WIPEONFORK)", EINVAL);
   if (advice != MADV_DONTNEED) return forward(SYS_madvise, address, size, advice);
-  const auto is_anonymous = [](Region region) {
-    return (region.kind & (vm::kMapped | kShared | kFromFile)) == vm::kMapped;
-  };
-  const auto live = [&](uint64_t start, size_t bytes) {
-    for_each_region(current_memory().is_alone() ? PageRun{} : run_of(start, bytes), own_at, [&](Region own) {
-      if (is_anonymous(own)) current_memory().forget(own.pages);
-    });
-    return forward(SYS_madvise, start, bytes, advice);
-  };
-  return in_parts(address, size, live, [&](Region own) {
-    if (own.kind == kUnmapped) return int64_t{-ENOMEM};
-    return is_anonymous(own) ? replace_record(own.pages, own.kind | kAbsent)
-                             : live(address_of(own.pages.first), own.pages.bytes());
+  const PageRun run = run_of(address, size);
+  int64_t result = run.empty() ? forward(SYS_madvise, address, size, advice) : 0;
+  bool has_gap = false;
+  for_each_region(run, own_at, [&](Region own) {
+    has_gap |= (own.kind & vm::kMapped) == 0;
+    if (result >= 0 && (own.kind & (vm::kMapped | kShared)) == vm::kMapped) result = discard(own);
   });
+  return result >= 0 && has_gap ? -ENOMEM : result;
 }
 
 int64_t remap_contested(uint64_t address, size_t size, size_t new_size, int flags) {
@@ -199,7 +211,16 @@ int64_t remap_contested(uint64_t address, size_t size, size_t new_size, int flag
   const std::string_view bytes = readable(address, old.bytes());
   const int64_t start = map_pages(0, new_size, kReadWrite, kZeros);
   if (start < 0) return start;
-  bytes.copy(writable(start, bytes.size()).data(), bytes.size());
+  if (call_runner(vm::KernelCall::is_backed, start) == 0 &&
+      call_runner(vm::KernelCall::can_back, bytes.size()) == 0) {
+    sys_munmap(start, new_size);
+    return -ENOMEM;
+  }
+  for (size_t at = 0; at < bytes.size(); at += kPageSize) {
+    // Even to read an untouched page would take memory for it.
+    if (call_runner(vm::KernelCall::is_backed, address + at) != 0)
+      bytes.copy(writable(start + at, kPageSize).data(), kPageSize, at);
+  }
   sys_munmap(address, size);
   return start;
 }
@@ -209,7 +230,7 @@ int64_t sys_mremap(uint64_t address, size_t size, size_t new_size, int flags, ui
   const PageRun old = run_of(address, size);
   const PageRun replaced = (flags & MREMAP_FIXED) != 0 ? run_of(target, new_size) : PageRun{};
   if (is_contested(old) || is_contested(replaced)) return remap_contested(address, size, new_size, flags);
-  memory.bring_in(address_of(old.first), old.bytes());
+  memory.bring_in(address_of(old.first), old.bytes(), PROT_READ);
   for (const PageRun run : {old, replaced}) memory.prepare_to_forget(run);
   const int64_t start = remap_live(address, size, new_size, flags, target);
   if (start < 0) return start;
@@ -269,7 +290,7 @@ int64_t map_pages(uint64_t address, size_t size, int protection, int flags, Disk
     throw;
   }
   if (!lazy) {
-    memory.bring_in(start, size);
+    memory.bring_in(start, size, PROT_READ);
     memory.forget(run);
   }
   return start;

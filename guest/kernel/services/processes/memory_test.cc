@@ -10,5 +10,34 @@ TEST_P(ProcessMemory, AHeapThatCannotGrowChangesNothing) {
   for (const int child_lives : {0, 1}) EXPECT_EQ(run_in_vm("refused-heap", child_lives).console, "done\n");
 }
 
+TEST_P(ProcessMemory, ProcessesThatOnlyReadShareTheirPages) {
+  EXPECT_EQ(run_in_vm("read-after-fork", 36, 64 * MiB).console, "done\n");
+}
+
+TEST_P(ProcessMemory, BesideOlderHostsAForkKeepsTheirFormat) {
+  prepare({.guest = "native", .arguments = {"read-after-fork", "4"}}, true);
+  vm->allows_copy_on_write = false;
+  vm->resume();
+  ASSERT_TRUE(ends());
+  EXPECT_EQ(vm->console, "done\n");
+  EXPECT_TRUE(vm->memory.read(0).starts_with("keelmem\3"));
+}
+
+TEST_P(ProcessMemory, ScatteredWritesDoNotFillThePageTable) {
+  EXPECT_EQ(run_in_vm("scattered-after-fork", 280, GiB).console, "done\n");
+}
+
+TEST_P(ProcessMemory, ANewMappingShowsWhatWasStoredThroughAnother) {
+  EXPECT_EQ(expect_as_on_linux("renewed-view"), 0);
+}
+
+TEST_P(ProcessMemory, ADraftThatCannotBeDiscardedIsRefused) {
+  for (const int forks : {0, 1}) {
+    const std::string console = run_in_vm("discarded-draft", forks).console;
+    EXPECT_THAT(console, testing::StartsWith("keel: refused madvise(MADV_DONTNEED)"));
+    EXPECT_THAT(console, testing::EndsWith("discarded = -22\ndone\n"));
+  }
+}
+
 }  // namespace
 }  // namespace keel::vm

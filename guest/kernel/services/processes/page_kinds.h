@@ -10,6 +10,7 @@ namespace keel::kernel {
 class PageKinds {
  public:
   bool empty() const { return starts_.empty(); }
+  size_t regions() const { return starts_.size(); }
 
   // The longest run of one kind around the page.
   vm::Region at(uint32_t page) const {

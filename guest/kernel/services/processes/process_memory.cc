@@ -28,6 +28,8 @@ constexpr files::Block kZeros{};
 boost::intrusive::list<ProcessMemory, SizeNotKept> memories;
 // The guest can be ended in the middle of a change, and its end uses the program's memory.
 int changes_under_way = 0;
+// What keeps a process from writing a page that another holds too.
+uint32_t write_guard = kAbsent;
 
 template <class Steps>
 void change_memories(Steps steps) {
@@ -42,6 +44,10 @@ int64_t set_live_kind(PageRun run, uint32_t kind) {
 
 files::Block& live(uint32_t page) {
   return *reinterpret_cast<files::Block*>(address_of(page));  // NOLINT(performance-no-int-to-ptr)
+}
+
+PageRun aligned_run(uint32_t page, uint32_t count) {
+  return {page / count * count, (page / count + 1) * count};
 }
 
 bool is_held(uint32_t kind) { return (kind & (kMapped | kAbsent)) == kMapped; }
@@ -99,6 +105,9 @@ int64_t ProcessMemory::prepare_for_child() {
   if (memories.size() >= kMostMemories)
     return refuse("more than " + std::to_string(kMostMemories) + " processes", EAGAIN);
   if (call_runner(KernelCall::can_back, kLeastRoomForChild) == 0) return -ENOMEM;
+  // No page has the old guard while there is one memory.
+  if (memories.size() == 1 && call_runner(KernelCall::start_copying_on_write) == 0)
+    write_guard = vm::kCopyOnWrite;
   if (!std::exchange(keeps_heaps, true)) call_runner(KernelCall::start_processes, &heap);
   return 0;
 }
@@ -143,7 +152,7 @@ Region ProcessMemory::shown_at(uint32_t page) const {
     if (&other == this) continue;
     const Region region = other.region_at(page);
     shown.pages = shown.pages.within(region.pages);
-    if (is_held(region.kind)) return {shown.pages, shown.kind | kAbsent};
+    if (is_held(region.kind)) return {shown.pages, shown.kind | write_guard};
   }
   return shown;
 }
@@ -225,10 +234,10 @@ void ProcessMemory::forget(PageRun run) {
 void ProcessMemory::read_source(uint32_t page, files::Block& out) const {
   const auto source =
       std::ranges::find_if(sources_, [page](const Source& one) { return one.pages.contains(page); });
-  const size_t count =
-      source == sources_.end()
-          ? 0
-          : volume().read(source->file, source->offset + address_of(page - source->pages.first), out);
+  if (source == sources_.end()) return out.fill(0);
+  const uint64_t offset = source->offset + address_of(page - source->pages.first);
+  const size_t count = volume().read(source->file, offset, out);
+  read_mapped(source->file, offset, std::span(out).first(count));
   std::fill(out.begin() + count, out.end(), 0);
 }
 
@@ -241,7 +250,7 @@ void ProcessMemory::stop_using(files::Inode file) {
       if (!has_place && call_runner(KernelCall::can_back, region.pages.bytes()) == 0) throw Failure{ENOMEM};
       // No memory has other bytes at a shared page, so it can be filled whichever is in use.
       if (memory.is_alone() || (region.kind & vm::kShared) != 0)
-        return static_cast<void>(memory.bring_in(address, region.pages.bytes()));
+        return static_cast<void>(memory.bring_in(address, region.pages.bytes(), PROT_READ));
       for (uint32_t page = region.pages.first; page < region.pages.end; ++page) {
         if (memory.saved_.contains(page)) continue;
         const auto content = std::make_shared<files::Block>();
@@ -256,26 +265,43 @@ void ProcessMemory::stop_using(files::Inode file) {
   }
 }
 
-bool ProcessMemory::bring_in(uint64_t address, size_t size) {
+bool ProcessMemory::bring_in(uint64_t address, size_t size, int access) {
   if (changes_under_way > 0 || !vm::in_address_space(address, size)) return false;
   bool brought = false;
   for (PageRun rest = vm::pages_of(address, size); !rest.empty();) {
     const Region shown = shown_at(rest.first);
     if ((shown.kind & kMapped) == 0) break;
-    if ((shown.kind & kAbsent) == 0) {
+    if ((shown.kind & vm::absent_for(access)) == 0) {
       rest.first = shown.pages.end;
       continue;
     }
-    change_memories([&] { take(worth_taking(rest.first).within(shown.pages)); });
+    const PageRun worth = worth_taking(rest.first);
+    const PageRun least = aligned_run(rest.first, least_taken());
+    const PageRun both{std::min(worth.first, least.first), std::max(worth.end, least.end)};
+    change_memories([&] { take(both.within(shown.pages)); });
     brought = true;
   }
   return brought;
 }
 
+// Scattered pages each take a region of the page table. So once they fill a quarter of that, pages come in
+// aligned runs, which double so fast that all of the memory is taken before the table is full.
+uint32_t ProcessMemory::least_taken() const {
+  constexpr size_t kMostDoublings = 16;
+  static const size_t kRoom = vm::most_regions(vm::page_of(keel_memory_size()));
+  if (!kinds_) return 1;
+  size_t others = 0;
+  for (const ProcessMemory& other : memories) {
+    if (&other != this) others = std::max(others, other.kinds_.value().regions());
+  }
+  const size_t excess = std::max(kinds_->regions() + others, kRoom / 4) - kRoom / 4;
+  return 1U << std::min(excess * 2 * kMostDoublings / kRoom, kMostDoublings);
+}
+
 // A page with a saved copy is one that processes take from each other, so it comes alone, and never unasked.
 // But what a process has left behind is taken from nobody.
 PageRun ProcessMemory::worth_taking(uint32_t page) {
-  const PageRun chunk{page / kChunk * kChunk, (page / kChunk + 1) * kChunk};
+  const PageRun chunk = aligned_run(page, kChunk);
   PageRun unheld = chunk;
   for (const ProcessMemory& memory : memories) {
     const Region region = memory.region_at(page);

@@ -3,7 +3,8 @@
 // The bytes at an address are the *live* page. A memory that maps the page *holds* it if those bytes are its
 // own. Otherwise the page is *absent* from that memory, and its bytes are in a saved copy, or else in a file,
 // or else zeros. A touch brings them in, and gives the memories that held the page a saved copy. After fork
-// two memories hold the same pages, and neither may touch a writable one until the other has its copy.
+// two memories hold the same pages, and neither may write one until the other has its copy. Beside hosts that
+// lack vm::kCopyOnWrite, neither may read a writable one either.
 //
 // So a switch between processes copies nothing, and only changes protections where both map the same pages.
 // Elsewhere another process's pages stay as they are, and nothing protects them.
@@ -36,7 +37,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   ~ProcessMemory() override;
 
   void enter() override;
-  bool bring_in(uint64_t address, size_t size) override;
+  bool bring_in(uint64_t address, size_t size, int access) override;
   vm::Region region_at(uint32_t page) const override;
   int64_t prepare_for_child() override;
   std::shared_ptr<Memory> fork() override;
@@ -70,6 +71,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   vm::Region shown_at(uint32_t page) const;
   void show(vm::PageRun run);
   void disturb_others(vm::PageRun run) const;
+  uint32_t least_taken() const;
   vm::PageRun worth_taking(uint32_t page);
   void take(vm::PageRun run);
   void take_page(uint32_t page, uint32_t kind);
