@@ -85,4 +85,5 @@ keel_program(keel
     keel_setup
     keel_storage)
 
-keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc DEPS keel_protocol)
+keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc
+  terminal.cc text.cc text_test.cc DEPS keel_protocol)

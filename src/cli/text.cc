@@ -38,9 +38,10 @@ std::string time_text(int64_t time_ns) {
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(time / 1s), time / 1ms % 1000);
 }
 
-std::string table(const std::vector<std::vector<std::string>>& rows) {
+std::string table(std::vector<std::vector<std::string>> rows) {
   std::vector<size_t> widths;
-  for (const auto& row : rows) {
+  for (auto& row : rows) {
+    for (std::string& cell : row) boost::replace_all(cell, "\n", "\\x0a");  // Or a guest could forge a row.
     widths.resize(std::max(widths.size(), row.size()));
     for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
   }

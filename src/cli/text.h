@@ -19,7 +19,7 @@ std::string time_text(int64_t time_ns);
 // Enough of a SHA-256 to tell programs apart.
 inline std::string short_digest(const std::string& digest) { return printable(digest.substr(0, 12)); }
 // Left-aligned columns. The last is not padded.
-std::string table(const std::vector<std::vector<std::string>>& rows);
+std::string table(std::vector<std::vector<std::string>> rows);
 // The first few names, and a count of the rest.
 std::string some_of(const Json& names);
 // Of a host or a replica, such as "r1" or "london/r1".
