@@ -12,7 +12,6 @@ namespace {
 // Linux names the CPU clock of a process or thread by its id, inverted and shifted, and this bit.
 constexpr clockid_t kOfThread = 4;
 constexpr int kIdShift = 3;
-constexpr int64_t kTick = 10 * kMillisecond;
 
 int64_t sys_clock_gettime(clockid_t clock, User<timespec> time) {
   time.write(to_timespec(read_clock(clock)));

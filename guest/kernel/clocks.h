@@ -12,6 +12,7 @@ namespace keel::kernel {
 inline constexpr int64_t kSecond = 1'000'000'000;
 inline constexpr int64_t kMillisecond = 1'000'000;
 inline constexpr int64_t kMicrosecond = 1'000;
+inline constexpr int64_t kTick = kSecond / 100;
 
 // These throw EINVAL for a value that is negative or out of form.
 int64_t nanoseconds_in(const timespec& time);

@@ -21,6 +21,8 @@ class Console final : public File {
     return forward(SYS_write, STDOUT_FILENO, text.data(), text.size());
   }
 
+  FilePointer reopen(int with) const override { return std::make_shared<Console>(with); }
+
   struct stat status() const override {
     struct stat status {};
     forward(SYS_fstat, STDOUT_FILENO, &status);

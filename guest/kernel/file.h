@@ -52,6 +52,8 @@ class File {
   // For the requests and commands that not all files share. These two may return `block(...)`.
   virtual int64_t ioctl(uint32_t /*request*/, uint64_t /*argument*/) { return -ENOTTY; }
   virtual int64_t fcntl(int /*command*/, uint64_t /*argument*/) { return -EINVAL; }
+  // For /dev/fd/N: the same thing, opened afresh with these flags. Throws Failure.
+  virtual std::shared_ptr<File> reopen(int /*flags*/) const { throw Failure{ENXIO}; }
   // One of its descriptors was closed, which ends the process's record locks.
   virtual void descriptor_closed() {}
 
@@ -75,6 +77,10 @@ struct Descriptor {
 };
 
 struct DescriptorTable {
+  bool has(const File* file) const {
+    return std::ranges::any_of(entries, [file](const Descriptor& one) { return one.file.get() == file; });
+  }
+
   std::vector<Descriptor> entries;
   size_t all_used_below = 0;
 };

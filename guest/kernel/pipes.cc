@@ -14,47 +14,53 @@ namespace {
 struct Pipe {
   ByteQueue bytes;
   size_t capacity = 64 * KiB;
-  File* reader = nullptr;  // Null once it is closed.
-  File* writer = nullptr;
+  int readers = 0;  // Through /dev/fd, an end can be opened again.
+  int writers = 0;
+  WaitQueue changed;
 
   size_t room() const { return capacity - bytes.size(); }
 };
 
-void wake(File* end, uint32_t events) {
-  if (end != nullptr) end->changed.wake(events);
-}
-
 class PipeEnd final : public File {
  public:
-  PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std::move(pipe)) { own_end() = this; }
-
-  ~PipeEnd() override {
-    own_end() = nullptr;
-    wake(pipe_->reader, POLLHUP);
-    wake(pipe_->writer, POLLERR);
+  PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std::move(pipe)) {
+    count_self(1);
+    changes_.on_change = [this](uint32_t events) {
+      if ((events & own_events()) != 0) changed.wake(events);
+    };
+    pipe_->changed.add(changes_);
   }
 
+  ~PipeEnd() override {
+    changes_.unlink();
+    count_self(-1);
+    if (can_write() && pipe_->writers == 0) pipe_->changed.wake(POLLHUP);
+    if (can_read() && pipe_->readers == 0) pipe_->changed.wake(POLLERR);
+  }
+
+  FilePointer reopen(int with) const override { return std::make_shared<PipeEnd>(pipe_, with); }
+
   int64_t read(std::span<char> out) override {
-    if (pipe_->bytes.empty()) return pipe_->writer != nullptr && !out.empty() ? -EAGAIN : 0;
+    if (pipe_->bytes.empty()) return pipe_->writers > 0 && !out.empty() ? -EAGAIN : 0;
     const bool was_full = pipe_->room() < PIPE_BUF;
     const size_t count = pipe_->bytes.pop(out);
-    if (was_full) wake(pipe_->writer, POLLOUT);
+    if (was_full) pipe_->changed.wake(POLLOUT);
     return static_cast<int64_t>(count);
   }
 
   int64_t write(std::string_view bytes) override {
     if (bytes.empty()) return 0;
-    if (pipe_->reader == nullptr) return -EPIPE;
+    if (pipe_->readers == 0) return -EPIPE;
     if (pipe_->room() < (bytes.size() <= PIPE_BUF ? bytes.size() : 1)) return -EAGAIN;
     bytes = bytes.substr(0, pipe_->room());
     pipe_->bytes.push(bytes);
-    wake(pipe_->reader, POLLIN);
+    pipe_->changed.wake(POLLIN);
     return std::ssize(bytes);
   }
 
   std::optional<uint32_t> events() const override {
-    if (can_read()) return (pipe_->bytes.empty() ? 0 : POLLIN) | (pipe_->writer == nullptr ? POLLHUP : 0);
-    return (pipe_->room() < PIPE_BUF ? 0 : POLLOUT) | (pipe_->reader == nullptr ? POLLERR : 0);
+    return own_events() & ((pipe_->bytes.empty() ? 0 : POLLIN) | (pipe_->writers == 0 ? POLLHUP : 0) |
+                           (pipe_->room() < PIPE_BUF ? 0 : POLLOUT) | (pipe_->readers == 0 ? POLLERR : 0));
   }
 
   struct stat status() const override {
@@ -75,16 +81,24 @@ class PipeEnd final : public File {
       const size_t capacity = std::bit_ceil(std::max(argument, kPageSize));
       if (capacity < pipe_->bytes.size()) return -EBUSY;
       pipe_->capacity = capacity;
-      wake(pipe_->writer, POLLOUT);
+      pipe_->changed.wake(POLLOUT);
     }
     return command == F_SETPIPE_SZ || command == F_GETPIPE_SZ ? static_cast<int64_t>(pipe_->capacity)
                                                               : -EINVAL;
   }
 
  private:
-  File*& own_end() const { return can_read() ? pipe_->reader : pipe_->writer; }
+  uint32_t own_events() const {
+    return (can_read() ? POLLIN | POLLHUP : 0) | (can_write() ? POLLOUT | POLLERR : 0);
+  }
+
+  void count_self(int change) const {
+    if (can_read()) pipe_->readers += change;
+    if (can_write()) pipe_->writers += change;
+  }
 
   std::shared_ptr<Pipe> pipe_;
+  Watch changes_;
 };
 
 class EventFile final : public File {

@@ -156,6 +156,11 @@ const Calls kCalls{
 
 }  // namespace
 
+uint64_t new_serial() {
+  static uint64_t serials = 0;
+  return ++serials;
+}
+
 std::map<int, ProcessPointer>& all_processes() {
   static std::map<int, ProcessPointer> all{{kFirstProcessId, make_first()}};
   return all;
@@ -198,6 +203,7 @@ void end_process(int status) {
   without_fail([&] {
     leave_program();
     current_thread().state = Thread::State::exited;
+    process.is_cut_short = status != 0;
     close_all_descriptors();
     process.timers.reset();
     process.working_folder.reset();

@@ -37,13 +37,16 @@ struct Process : Heritage {
   bool is_first() const { return id == kFirstProcessId; }
 
   int id = kFirstProcessId;
-  uint64_t serial = 0;  // Unlike an id, it is never used again.
+  uint64_t serial = 0;          // Unlike an id, it is never used again.
+  uint64_t program_serial = 0;  // The same, but exec gives it a new one.
   Process* parent = nullptr;
   std::shared_ptr<Memory> memory;
   std::shared_ptr<ProcessTimers> timers;
   std::vector<siginfo_t> pending;
   int fatal_signal = 0;  // Once one has been sent, no thread runs or goes on with a call.
+  std::map<unsigned, uint64_t> latest_swaps;  // For each outlet, the number that it last gave a new swap.
   size_t thread_count = 0;
+  int64_t started = now();
   int64_t cpu_time = 0;
   int64_t childrens_cpu_time = 0;  // Of those that it has waited for.
 
@@ -52,11 +55,14 @@ struct Process : Heritage {
   bool adopts_orphans = false;
   bool has_called_exec = false;
   bool holds_up_parent = false;  // From vfork until exec or its end.
+  bool is_cut_short = false;     // It is closing descriptors because it has failed, or lost threads to exec.
   int first_threads_code = 0;
   std::optional<int> status;  // Once it has ended, as `wait` gives it.
   WaitQueue child_changed;
 };
 using ProcessPointer = std::shared_ptr<Process>;
+
+uint64_t new_serial();
 
 // By id, with those that have ended and have yet to be waited for.
 std::map<int, ProcessPointer>& all_processes();

@@ -330,9 +330,7 @@ class SignalFile final : public File {
   std::optional<uint32_t> events() const override {
     const auto has_one = [this](const auto& entry) {
       Thread& thread = *entry.second;
-      const auto is_this = [this](const Descriptor& one) { return one.file.get() == this; };
-      if (!find_pending(thread, wanted) || std::ranges::none_of(thread.process->descriptors.entries, is_this))
-        return false;
+      if (!find_pending(thread, wanted) || !thread.process->descriptors.has(this)) return false;
       if (find_pending(thread, wanted & set_of(SIGTERM))) tell_of(set_of(SIGTERM), *thread.process);
       return true;
     };

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <map>
 
+#include "kernel/clocks.h"
 #include "kernel/processes.h"
 
 namespace keel::kernel {
@@ -33,6 +34,7 @@ class Device final : public File {
   int64_t read_at(std::span<char> out, uint64_t) override { return read(out); }
   int64_t write_at(std::string_view bytes, uint64_t) override { return write(bytes); }
   int64_t seek(int64_t, int) override { return 0; }
+  FilePointer reopen(int with) const override { return std::make_shared<Device>(minor_, with); }
 
   struct stat status() const override {
     return {.st_ino = minor_,
@@ -63,6 +65,8 @@ class Text final : public File {
     position_ = offset;
     return offset;
   }
+
+  FilePointer reopen(int) const override { return std::make_shared<Text>(text_); }
 
  private:
   std::string text_;
@@ -101,32 +105,36 @@ std::string memory_map() {
   return text;
 }
 
-// Runtimes read the resident set from here: the 24th of proc(5)'s 52 fields. Most have no meaning in a guest.
-std::string process_status() {
+// Runtimes read the resident set from here: the 24th of proc(5)'s 52 fields. Java takes a process for dead
+// unless the 22nd says when it started. Most have no meaning in a guest.
+std::string process_status(const Process& process) {
   const auto size = static_cast<uint64_t>(keel_memory_size());
   const uint64_t used = size - keel_memory_free();
-  const Process& process = current_process();
-  std::string text = std::to_string(process.id) + " (guest) R";
+  std::string text = std::to_string(process.id) + (process.status ? " (guest) Z" : " (guest) R");
   for (const int id : {process.is_first() ? 0 : process.parent->id, process.group, process.session})
     text += ' ' + std::to_string(id);
-  text +=
-      " 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 " + std::to_string(size) + ' ' + std::to_string(used / kPageSize);
+  text += " 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 " + std::to_string(1 + process.started / kTick) + ' ' +
+          std::to_string(size) + ' ' + std::to_string(used / kPageSize);
   for (int field = 25; field <= 52; ++field) text += " 0";
   return text + '\n';
 }
 
-// Shells name a pipe so for `<(command)`. It is -1 for any other path.
-int descriptor_named(std::string_view path) {
-  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
-    int number = -1;
-    if (path.starts_with(folder) &&
-        std::from_chars(path.begin() + folder.size(), path.end(), number).ptr == path.end())
-      return number;
-  }
-  return -1;
+// The number between the two, or -1 for any other path.
+int number_in(std::string_view path, std::string_view before, std::string_view after = "") {
+  int number = -1;
+  if (!path.starts_with(before)) return -1;
+  const char* rest = std::from_chars(path.begin() + before.size(), path.end(), number).ptr;
+  return std::string_view(rest, path.end()) == after ? number : -1;
 }
 
 }  // namespace
+
+FilePointer descriptor_named(std::string_view path) {
+  static const std::map<std::string_view, int> kStandard{
+      {"/dev/stdin", 0}, {"/dev/stdout", 1}, {"/dev/stderr", 2}};
+  if (kStandard.contains(path)) return find_file(kStandard.at(path));
+  return find_file(std::max(number_in(path, "/dev/fd/"), number_in(path, "/proc/self/fd/")));
+}
 
 FilePointer open_special(std::string_view path, int flags) {
   static const std::map<std::string_view, Minor> kDevices{{"/dev/null", kNull},
@@ -134,20 +142,18 @@ FilePointer open_special(std::string_view path, int flags) {
                                                           {"/dev/full", kFull},
                                                           {"/dev/random", kRandom},
                                                           {"/dev/urandom", kUrandom}};
-  static const std::map<std::string_view, int> kStandard{
-      {"/dev/stdin", 0}, {"/dev/stdout", 1}, {"/dev/stderr", 2}};
   static const std::map<std::string_view, std::string_view> kTexts{
       {"/proc/sys/net/core/somaxconn", "4096\n"},
       {"/sys/devices/system/cpu/online", "0\n"},
       {"/sys/devices/system/cpu/possible", "0\n"},
       {"/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", "0\n"}};
-  if (kDevices.contains(path)) {
-    return std::make_shared<Device>(kDevices.at(path), flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_PATH));
-  }
+  flags &= O_ACCMODE | O_APPEND | O_NONBLOCK | O_PATH;
+  if (kDevices.contains(path)) return std::make_shared<Device>(kDevices.at(path), flags);
   if (path == "/proc/self/maps") return std::make_shared<Text>(memory_map());
-  if (path == "/proc/self/stat") return std::make_shared<Text>(process_status());
-  if (FilePointer file = find_file(kStandard.contains(path) ? kStandard.at(path) : descriptor_named(path)))
-    return file;
+  if (path == "/proc/self/stat") return std::make_shared<Text>(process_status(current_process()));
+  if (const Process* process = find_process(number_in(path, "/proc/", "/stat")))
+    return std::make_shared<Text>(process_status(*process));
+  if (FilePointer file = descriptor_named(path)) return (flags & O_PATH) != 0 ? file : file->reopen(flags);
   return kTexts.contains(path) ? std::make_shared<Text>(kTexts.at(path)) : nullptr;
 }
 

@@ -23,11 +23,10 @@ constexpr uint64_t kProcessFlags = CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_SETT
 
 // `id_place` gets the child's id in the child's memory.
 Thread& add_process(uint64_t flags, User<int> id_place) {
-  static uint64_t serials = 0;
   Process& parent = current_process();
   const auto child = std::make_shared<Process>();
   static_cast<Heritage&>(*child) = parent;
-  child->serial = ++serials;
+  child->serial = child->program_serial = new_serial();
   child->parent = &parent;
   child->exit_signal = static_cast<int>(flags & CSIGNAL);
   child->holds_up_parent = (flags & CLONE_VFORK) != 0;

@@ -72,7 +72,10 @@ int64_t DatagramSocket::write(std::string_view bytes) {
   if (write_shut_) return -EPIPE;
   if (const int64_t error = udp && local.port == 0 ? bind(local) : 0) return error;
   DatagramSocket* to = receiver(given);
-  if (udp && to != nullptr && to->connected() && to->remote->port != local.port) to = nullptr;
+  if (udp && to != nullptr && to->connected()) {
+    const bool is_its_peer = to->remote->port == local.port && to->remote->host == local.host;
+    if (!is_its_peer || to->local.host != (given ? given->host : remote->host)) to = nullptr;
+  }
   if (!udp && to == nullptr) {
     if (!given) remote.reset();
     return -ECONNREFUSED;

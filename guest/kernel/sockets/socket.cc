@@ -15,9 +15,32 @@ constexpr uint16_t kFreePorts = 28'232;
 using Bound = std::map<std::string, Socket*>;
 Bound bound;
 
-// TCP and UDP each have their own ports.
+// TCP and UDP each have their own ports. This is the wildcard's name, with which each address's begins.
 std::string port_name(uint16_t port, bool ipv4, bool datagrams) {
-  return (datagrams ? "udp" : "tcp") + std::string(ipv4 ? "4:" : "6:") + std::to_string(port);
+  return (datagrams ? "udp" : "tcp") + std::string(ipv4 ? "4:" : "6:") + std::to_string(port) + ':';
+}
+
+std::string address_name(const Address& address, bool datagrams) {
+  return port_name(address.port, address.ipv4, datagrams)
+      .append(reinterpret_cast<const char*>(&address.host), sizeof address.host);
+}
+
+Socket* bound_to(const std::string& name) {
+  const auto found = bound.find(name);
+  return found == bound.end() ? nullptr : found->second;
+}
+
+Socket* reached_at(const Address& address, bool datagrams) {
+  Socket* any = bound_to(port_name(address.port, address.ipv4, datagrams));
+  return any != nullptr ? any : bound_to(address_name(address, datagrams));
+}
+
+// A wildcard takes its port on all addresses.
+bool is_taken(const Address& address, bool datagrams) {
+  if (!address.any) return reached_at(address, datagrams) != nullptr;
+  const std::string name = port_name(address.port, address.ipv4, datagrams);
+  const auto next = bound.lower_bound(name);
+  return next != bound.end() && next->first.starts_with(name);
 }
 
 UnixName unix_name(const std::string& path, bool create) {
@@ -38,17 +61,21 @@ UnixName (*find_unix_name)(const std::string&, bool) = [](const std::string& pat
 };
 
 Socket* Socket::find(const Address& address) const {
-  const auto found =
-      bound.find(address.family == AF_UNIX ? unix_name(address.path, false).key
-                                           : port_name(address.port, address.ipv4, carries_messages()));
-  if (found == bound.end()) return nullptr;
-  if (found->second->carries_messages() != carries_messages()) throw Failure{EPROTOTYPE};
-  return found->second;
+  if (address.family != AF_UNIX) return reached_at(address, carries_messages());
+  Socket* found = bound_to(unix_name(address.path, false).key);
+  if (found != nullptr && found->carries_messages() != carries_messages()) throw Failure{EPROTOTYPE};
+  return found;
 }
 
-bool is_listening(const Address& address) {
-  const auto found = bound.find(port_name(address.port, address.ipv4, false));
-  return found != bound.end() && found->second->listening();
+std::optional<Address> find_listener(uint16_t port) {
+  for (const Address& usual : {loopback(port), Address{.family = AF_INET6, .port = port, .any = false}}) {
+    if (const Socket* found = reached_at(usual, false); found != nullptr && found->listening()) return usual;
+  }
+  const std::string name = port_name(port, true, false);
+  for (auto next = bound.lower_bound(name); next != bound.end() && next->first.starts_with(name); ++next) {
+    if (next->second->listening()) return next->second->local;
+  }
+  return std::nullopt;
 }
 
 Socket::Socket(int family, int flags)
@@ -75,7 +102,15 @@ Socket::~Socket() {
   peer_->changed.wake();
 }
 
+void Socket::descriptor_closed() {
+  const Process& process = current_process();
+  closer_failed_ = process.is_cut_short;
+  writer_failed_ |= closer_failed_ && last_writer_ == process.serial;
+}
+
 bool Socket::aborts_at_close() const {
+  // Programs see a plain end, as on Linux. The inbox would take that for the end of a response.
+  if ((writer_failed_ || closer_failed_) && peer_->on_accept != nullptr) return true;
   const auto option = options.find({SOL_SOCKET, SO_LINGER});
   linger lingering{};
   if (option != options.end()) option->second.copy(reinterpret_cast<char*>(&lingering), sizeof lingering);
@@ -139,10 +174,13 @@ int64_t Socket::bind(Address address) {
   const UnixName file = address.family == AF_UNIX ? unix_name(address.path, true) : UnixName{};
   for (int tries = chooses ? kFreePorts : 1; tries > 0; --tries) {
     if (chooses) address.port = next_free_port();
-    names[0] =
-        address.family == AF_UNIX ? file.key : port_name(address.port, address.ipv4, carries_messages());
-    if (both) names[1] = port_name(address.port, true, carries_messages());
-    if (std::ranges::any_of(names, [](const std::string& name) { return bound.contains(name); })) continue;
+    const bool datagrams = carries_messages();
+    if (address.family == AF_UNIX ? bound.contains(file.key) : is_taken(address, datagrams)) continue;
+    if (both && is_taken({.port = address.port, .ipv4 = true}, datagrams)) continue;
+    names[0] = address.family == AF_UNIX ? file.key
+               : address.any             ? port_name(address.port, address.ipv4, datagrams)
+                                         : address_name(address, datagrams);
+    if (both) names[1] = port_name(address.port, true, datagrams);
     for (size_t i = 0; i < names.size(); ++i) {
       entries.at(i).key() = names[i];
       bound.insert(std::move(entries.at(i)));
@@ -180,6 +218,7 @@ int64_t Socket::connect(const Address& address) {
 
   const auto other = std::make_shared<Socket>(listener.local.family, 0);
   other->local = listener.local;
+  other->local.host = address.host;
   other->options = listener.options;
   other->maker = listener.maker;
   for (Address* end : {&local, &other->local}) {
@@ -242,7 +281,14 @@ int64_t Socket::shutdown(int how) {
 
 size_t Socket::room() const {
   if (peer_ == nullptr) return kCapacity;
-  return peer_->server != nullptr && !peer_->server->has_room() ? 0 : kCapacity - peer_->received_.size();
+  return peer_->server != nullptr && !peer_->server->has_room()
+             ? 0
+             : kCapacity - std::min(kCapacity, peer_->received_.size());
+}
+
+void Socket::send_whole(ByteQueue bytes) {
+  peer_->received_ = std::move(bytes);
+  peer_->changed.wake(POLLIN);
 }
 
 int64_t Socket::probe() {
@@ -312,6 +358,8 @@ int64_t Socket::write_more(std::string_view bytes) {
   if (sending != nullptr && !sending->empty())
     parcel.push_back({first, first + bytes.size(), std::exchange(*sending, {})});
   peer_->received_.push(bytes);
+  last_writer_ = current_process().serial;
+  writer_failed_ = false;
   peer_->parcels_.splice(peer_->parcels_.end(), parcel);
   peer_->changed.wake(POLLIN);
   return std::ssize(bytes);

@@ -1,5 +1,5 @@
 // Sockets within the VM. A connection is two queues of bytes, with no TCP under it, and every IP
-// address of the VM is the loopback one. It ends as Linux's would: the end of data and resets arrive at once.
+// address of the VM is a loopback one. It ends as Linux's would: the end of data and resets arrive at once.
 #pragma once
 
 #include <netinet/in.h>
@@ -16,9 +16,10 @@ namespace keel::kernel {
 struct Address {
   int family = AF_UNSPEC;
   uint16_t port = 0;
-  bool any = true;    // The wildcard, not the loopback address.
-  bool ipv4 = false;  // Also for an IPv4 address in the form of IPv6.
-  std::string path;   // For AF_UNIX.
+  bool any = true;                  // The wildcard, not the loopback address.
+  bool ipv4 = false;                // Also for an IPv4 address in the form of IPv6.
+  uint32_t host = INADDR_LOOPBACK;  // Which of IPv4's loopback addresses. Any other address has the default.
+  std::string path;                 // For AF_UNIX.
 };
 
 class Socket;
@@ -72,6 +73,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   int64_t timeout(bool writing) const override;
   struct stat status() const override;
   int64_t ioctl(uint32_t request, uint64_t argument) override;
+  void descriptor_closed() override;
 
   bool listening() const { return backlog_ > 0; }
   bool connected() const { return remote.has_value(); }
@@ -86,12 +88,15 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // These tell the kernel's own sockets more than TCP would.
   bool peer_closed() const { return connected() && peer_ == nullptr; }
   bool peer_has_finished() const { return read_shut_; }
-  bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
-  bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
+  bool peer_aborted() const { return peer_aborted_; }  // By SO_LINGER or a failure, before its data's end.
+  bool peer_is_among(const DescriptorTable& table) const { return peer_ != nullptr && table.has(peer_); }
+  bool peer_waits() const { return peer_waits_; }  // It blocked in a read, and has got nothing since.
   // If the other end has read all so far, its next read gets one byte, as if the rest came a moment later.
   void shorten_next_read() {
     if (peer_ != nullptr && peer_->received_.empty()) peer_->reads_one_ = true;
   }
+  // For the first bytes of a connection. The other end gets them all at once, however many, and with no copy.
+  void send_whole(ByteQueue bytes);
   void wake_writer() {
     if (peer_ != nullptr) peer_->changed.wake(POLLOUT);
   }
@@ -158,10 +163,14 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool peer_aborted_ = false;
   bool peer_waits_ = false;
   bool reads_one_ = false;
-  bool polled_ = false;  // While it waited to be accepted.
+  bool polled_ = false;                  // While it waited to be accepted.
+  std::optional<uint64_t> last_writer_;  // Its process's serial.
+  bool writer_failed_ = false;           // That process was cut short while it had this open.
+  bool closer_failed_ = false;           // So was the last to close it.
 };
 
-bool is_listening(const Address& address);
+// An address at which TCP listens on the port. It prefers 127.0.0.1, and then ::1.
+std::optional<Address> find_listener(uint16_t port);
 
 inline Address loopback(uint16_t port) {
   return {.family = AF_INET, .port = port, .any = false, .ipv4 = true};

@@ -42,8 +42,9 @@ Address read_address(const Socket& socket, uint64_t pointer, size_t size, int fo
   address.port = ntohs(head.sin_port);
   address.ipv4 = address.family == AF_INET || IN6_IS_ADDR_V4MAPPED(&six);
   address.any = address.ipv4 ? four.s_addr == INADDR_ANY : IN6_IS_ADDR_UNSPECIFIED(&six);
-  if (address.any || (address.ipv4 ? ntohl(four.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET
-                                   : IN6_IS_ADDR_LOOPBACK(&six))) {
+  if (address.ipv4 && !address.any) address.host = ntohl(four.s_addr);
+  if (address.any ||
+      (address.ipv4 ? address.host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET : IN6_IS_ADDR_LOOPBACK(&six))) {
     return address;
   }
   std::array<char, INET6_ADDRSTRLEN> text{};
@@ -58,7 +59,7 @@ std::string encoded(const Address& address) {
     const bool named = !address.path.empty() && !address.path.starts_with('\0');
     return bytes_of(sa_family_t{AF_UNIX}) + address.path + std::string(named ? 1 : 0, '\0');
   }
-  const in_addr four{htonl(address.any ? INADDR_ANY : INADDR_LOOPBACK)};
+  const in_addr four{htonl(address.any ? INADDR_ANY : address.host)};
   if (address.family == AF_INET) return bytes_of(sockaddr_in{AF_INET, htons(address.port), four});
   in6_addr six = address.any ? in6addr_any : in6addr_loopback;
   if (address.ipv4) six.s6_addr32[2] = htonl(UINT16_MAX);

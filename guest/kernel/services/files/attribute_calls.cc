@@ -83,8 +83,11 @@ bool may_set(files::Inode inode, const files::Attributes& attributes) {
                         (group == status.st_gid || who.is_in(group)));
 }
 
-int64_t set(files::Inode inode, const files::Attributes& attributes) {
+int64_t set(files::Inode inode, files::Attributes attributes) {
   if (!may_set(inode, attributes)) return -EPERM;
+  const Identity& who = current_process().identity;
+  if (attributes.permissions && !who.is_root() && !who.is_in(volume().status(inode).st_gid))
+    *attributes.permissions &= ~S_ISGID;
   change([&] { volume().set(inode, attributes); });
   return 0;
 }
@@ -94,13 +97,13 @@ files::Inode inode_at(int descriptor) { return file_at<DiskFile>(descriptor, EPE
 int64_t sys_fchmodat(int folder, uint64_t path, mode_t mode) { return set(find_inode(folder, path), {mode}); }
 int64_t sys_fchmod(int descriptor, mode_t mode) { return set(inode_at(descriptor), {mode}); }
 
-files::Attributes owner(uid_t user, gid_t group) {
+int64_t set_owner(files::Inode inode, uid_t user, gid_t group) {
   const auto given = [](uint32_t id) { return id == UINT32_MAX ? std::nullopt : std::optional(id); };
-  return {.user = given(user), .group = given(group)};
+  return set(inode, {without_set_ids(inode), given(user), given(group)});
 }
 
 int64_t sys_fchownat(int folder, uint64_t path, uid_t user, gid_t group, int flags) {
-  return set(find_inode(folder, path, flags), owner(user, group));
+  return set_owner(find_inode(folder, path, flags), user, group);
 }
 
 template <int Flags>
@@ -109,7 +112,7 @@ int64_t sys_chown(uint64_t path, uid_t user, gid_t group) {
 }
 
 int64_t sys_fchown(int descriptor, uid_t user, gid_t group) {
-  return set(inode_at(descriptor), owner(user, group));
+  return set_owner(inode_at(descriptor), user, group);
 }
 
 int64_t sys_utimensat(int folder, uint64_t path, User<timespec> times, int flags) {

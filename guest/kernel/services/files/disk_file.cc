@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "kernel/services/files/locks.h"
+#include "kernel/services/files/permissions.h"
 #include "kernel/services/files/shared_mappings.h"
 #include "kernel/services/processes/process_memory.h"
 
@@ -14,6 +15,14 @@ namespace {
 // A transaction's blocks wait in the kernel's memory, so a long write is several.
 constexpr size_t kMostAtOnce = 256 * KiB;
 
+template <class Steps>
+void change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps) {
+  change_file(file, first, end, [&] {
+    steps();
+    drop_set_ids(file);
+  });
+}
+
 // As in Linux, a disk that is nearly full takes as much as fits. So does memory.
 size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
   const size_t in_first_block = files::kBlockSize - offset % files::kBlockSize;
@@ -21,7 +30,7 @@ size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
        bytes = bytes.substr(0, std::max(bytes.size() / 2, in_first_block))) {
     try {
       check_memory_for_mapped(file, offset, bytes.size());
-      change_file(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
+      change_content(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
       return bytes.size();
     } catch (const Failure& refusal) {
       if ((refusal.error != ENOSPC && refusal.error != ENOMEM) || bytes.size() <= in_first_block) throw;
@@ -77,7 +86,7 @@ int64_t sys_fallocate(int descriptor, int mode, int64_t offset, int64_t size) {
   const uint64_t end = static_cast<uint64_t>(offset) + size;
   if (end > files::kLargestFile) return -EFBIG;
   const uint64_t before = file.status().st_size;
-  change_file(file.inode, before, before, [&] {
+  change_content(file.inode, before, before, [&] {
     end > before ? volume().resize(file.inode, end) : volume().touch(file.inode);
     volume().fill_holes(file.inode, offset, end);
   });
@@ -170,7 +179,7 @@ void resize_file(files::Inode file, uint64_t size) {
   if (S_ISSOCK(volume().status(file).st_mode)) throw Failure{EINVAL};
   ProcessMemory::stop_using(file);
   const uint64_t before = volume().status(file).st_size;
-  change_file(file, size, files::kLargestFile, [&] { volume().resize(file, size); });
+  change_content(file, size, files::kLargestFile, [&] { volume().resize(file, size); });
   clear_mapped(file, std::min(before, size), std::max(before, size));
 }
 

@@ -17,13 +17,15 @@ int64_t changed(const std::function<void()>& steps) {
 
 int64_t sys_mkdirat(int folder, uint64_t path, mode_t mode) {
   const mode_t permissions = without_umask(mode) & ~(S_ISUID | S_ISGID);
-  return changed([&] { make_own(locate(folder, path, false), S_IFDIR | permissions); });
+  const Place place = locate(folder, path, false);
+  return changed([&] { make_own(place, S_IFDIR | permissions); });
 }
 
 int64_t sys_symlinkat(uint64_t target, int folder, uint64_t path) {
   const std::string text(user_string(target));
   if (text.empty()) return -ENOENT;
-  return changed([&] { make_own(locate(folder, path, false), S_IFLNK | ACCESSPERMS, text); });
+  const Place place = locate(folder, path, false);
+  return changed([&] { make_own(place, S_IFLNK | ACCESSPERMS, text); });
 }
 
 int64_t sys_linkat(int from_folder, uint64_t from, int to_folder, uint64_t to, int flags) {
@@ -61,6 +63,8 @@ int64_t sys_renameat2(int from_folder, uint64_t from_path, int to_folder, uint64
   if (flags != 0 && to.inode != 0) return -EEXIST;
   check_removal(from);
   to.inode != 0 ? check_removal(to) : check_new_name(to);
+  if (from.folder != to.folder && volume().is_folder(from.inode))
+    check_access(from.inode, W_OK);  // For `..`.
   return changed([&] { volume().rename(from, to); });
 }
 

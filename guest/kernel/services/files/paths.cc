@@ -45,14 +45,35 @@ bool follows(uint64_t path, int flags) {
   return (flags & AT_SYMLINK_NOFOLLOW) == 0 || user_string(path).ends_with('/');
 }
 
-Place locate_any(int folder, uint64_t path, bool follow) {
-  const std::string_view text = user_string(path);
-  return volume().locate(text.starts_with('/') ? files::kRoot : start_at(folder), text, follow, is_special);
+// A container engine adds this folder, so images lack it. It is made when a program first names it, so that
+// no other program's disk changes.
+void provide_shared_memory_folder(std::string_view path) {
+  constexpr std::string_view kFolder = "/dev/shm/";
+  static bool provided = false;
+  if (provided || (!path.starts_with(kFolder) && path != kFolder.substr(0, kFolder.size() - 1))) return;
+  change([&] {
+    const Place place = volume().make_way(std::string(kFolder));
+    if (place.inode == 0) volume().make(place, S_IFDIR | S_ISVTX | ACCESSPERMS);
+  });
+  provided = true;
 }
 
-// The place is one that `locate_any` gave.
-FilePointer special_at(const Place& place, int flags) {
-  return place.name.starts_with('/') ? open_special(place.name, flags) : nullptr;
+Place locate_named(int folder, std::string_view path, bool follow,
+                   bool (*is_elsewhere)(std::string_view) = nullptr) {
+  provide_shared_memory_folder(path);
+  return volume().locate(path.starts_with('/') ? files::kRoot : start_at(folder), path, follow, is_elsewhere);
+}
+
+Place locate_any(int folder, uint64_t path, bool follow) {
+  return locate_named(folder, user_string(path), follow, is_special);
+}
+
+// The place is one that `locate_any` gave. The name of a file's descriptor is like a link to that file.
+Target target_at(const Place& place, int flags) {
+  if (!place.name.starts_with('/')) return {.inode = place.inode != 0 ? existing(place) : 0};
+  if (const auto file = std::dynamic_pointer_cast<DiskFile>(descriptor_named(place.name)))
+    return {.inode = file->inode};
+  return {open_special(place.name, flags)};
 }
 
 // A root from `docker export` has an empty one, since Docker mounts its own there.
@@ -70,8 +91,9 @@ Target find_to_open(int folder, uint64_t path, int flags, Place& place) {
   place = locate_any(folder, path, false);
   if (!place.slash && (flags & (O_EXCL | O_NOFOLLOW)) == 0) place = locate_any(folder, path, true);
   if (place.slash && place.has_own_name()) throw Failure{EISDIR};
-  if (place.inode != 0 && (flags & O_EXCL) != 0) throw Failure{EEXIST};
-  return {special_at(place, flags), place.inode};
+  Target target = target_at(place, flags);
+  if (!target.is_missing() && (flags & O_EXCL) != 0) throw Failure{EEXIST};
+  return target;
 }
 
 int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
@@ -83,7 +105,7 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   if (!has_free_descriptor()) return -EMFILE;
   Place place;  // Where to make it, if it is missing.
   const Target target = find_to_open(folder, path, flags, place);
-  if (target.special) return add_descriptor(target.special, flags);
+  if (target.special) return (flags & O_DIRECTORY) != 0 ? -ENOTDIR : add_descriptor(target.special, flags);
   if (target.is_missing() && (flags & O_CREAT) == 0) return -ENOENT;
   const Inode inode = target.inode;
   FilePointer file;
@@ -145,11 +167,12 @@ int64_t sys_getcwd(uint64_t out, size_t size) {
 int64_t sys_umask(mode_t given) { return std::exchange(current_process().umask, given & ACCESSPERMS); }
 
 UnixName find_socket_file(const std::string& path, bool create) {
-  Place place = volume().locate(start_at(AT_FDCWD), path, !create);
+  Place place = locate_named(AT_FDCWD, path, !create);
   if (create && place.inode != 0) throw Failure{EADDRINUSE};
   const auto hold = std::make_shared<Held>(files::kRoot);
   if (create) change([&] { place.inode = make_own(place, S_IFSOCK | without_umask(ACCESSPERMS)); });
   hold->become(existing(place));
+  if (!create) check_access(place.inode, W_OK);
   return {'#' + std::to_string(place.inode), hold};  // So short a string allocates nothing.
 }
 
@@ -194,8 +217,7 @@ Place locate_program(std::string_view path) {
 }
 
 Place locate(int folder, uint64_t path, bool follow) {
-  const std::string_view text = user_string(path);
-  return volume().locate(text.starts_with('/') ? files::kRoot : start_at(folder), text, follow);
+  return locate_named(folder, user_string(path), follow);
 }
 
 Inode find_inode(int folder, uint64_t path, int flags) {
@@ -208,9 +230,7 @@ Target find_target(int folder, uint64_t path, int flags, int open_flags) {
   if (user_string(path) == kOwnProgram)
     return follows(path, flags) ? Target{.inode = locate_program(kOwnProgram).inode}
                                 : Target{std::make_shared<Link>()};
-  const Place place = locate_any(folder, path, follows(path, flags));
-  if (FilePointer special = special_at(place, open_flags)) return {std::move(special)};
-  return {.inode = place.inode != 0 ? existing(place) : 0};
+  return target_at(locate_any(folder, path, follows(path, flags)), open_flags);
 }
 
 mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~current_process().umask; }

@@ -9,7 +9,7 @@ namespace keel::kernel {
 void open_root();
 files::Place locate_program(std::string_view path);  // Throws ENOENT.
 
-// `folder` is a descriptor or AT_FDCWD.
+// `folder` is a descriptor or AT_FDCWD. These are not for use within a transaction.
 files::Place locate(int folder, uint64_t path, bool follow);
 // What a call with these AT_ flags names. Throws ENOENT.
 files::Inode find_inode(int folder, uint64_t path, int flags = 0);

@@ -17,6 +17,18 @@ bool is_owner_or_root(files::Inode file) {
   return who.is_root() || volume().status(file).st_uid == who.user.effective;
 }
 
+// Without the group's right to run the file, its set-group-ID bit grants nothing.
+std::optional<mode_t> without_set_ids(files::Inode file) {
+  const mode_t mode = volume().status(file).st_mode;
+  const mode_t lost = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  return lost == 0 || S_ISDIR(mode) ? std::nullopt : std::optional(mode & ~lost);
+}
+
+void drop_set_ids(files::Inode file) {
+  if (current_process().identity.is_root()) return;
+  if (const auto left = without_set_ids(file)) volume().set(file, {left});
+}
+
 void check_access(files::Inode file, int wanted) {
   if (!current_process().identity.is_root() && !permits(volume().status(file), wanted)) throw Failure{EACCES};
 }

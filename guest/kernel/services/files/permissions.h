@@ -10,6 +10,11 @@ namespace keel::kernel {
 bool permits(const struct stat& file, int wanted, const Identity& who = current_process().identity);
 bool is_owner_or_root(files::Inode file);
 
+// The permissions that a file is left with when its owner or its content changes, if it loses a set-ID bit.
+std::optional<mode_t> without_set_ids(files::Inode file);
+// For a transaction that changes a file's content. Only root's changes keep those bits.
+void drop_set_ids(files::Inode file);
+
 // These throw Failure.
 void check_access(files::Inode file, int wanted);
 void check_new_name(const files::Place& place);

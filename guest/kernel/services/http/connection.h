@@ -22,7 +22,7 @@ class Reaction {
   Watch watch_;
 };
 
-// Sends the program a request, and reads its response. `on_change` is called once at first.
+// Reads the program's response to a request. `on_change` is called once at first.
 // Nothing is lost when a method throws std::bad_alloc: call it again.
 class HttpConnection {
  public:
@@ -32,14 +32,6 @@ class HttpConnection {
         reaction(this->socket->changed, std::move(on_change)) {
     reaction.soon();
   }
-
-  // Takes the request over with no copy, since each copy would go into a checkpoint. If it throws, the caller
-  // still has all of it.
-  void begin(ByteQueue& request) {
-    write(request);
-    unsent_ = std::exchange(request, {});
-  }
-  void send() { write(unsent_); }
 
   // Once a response is no longer `waiting`, the connection sees to its own end: destroy this object.
   Progress receive() {
@@ -56,14 +48,6 @@ class HttpConnection {
   Reaction reaction;
 
  private:
-  void write(ByteQueue& bytes) const {
-    while (!bytes.empty()) {
-      const int64_t count = socket->write(bytes.view());
-      if (count == -EAGAIN) return;
-      bytes.drop(count < 0 ? bytes.size() : count);
-    }
-  }
-
   Progress read() {
     Progress progress = reader.read();
     for (; progress == Progress::waiting; progress = reader.read()) {
@@ -78,7 +62,6 @@ class HttpConnection {
     return progress;
   }
 
-  ByteQueue unsent_;
   Progress progress_ = Progress::waiting;
   bool finishing_ = false;
 };

@@ -49,6 +49,7 @@ keel_owner owner;
 bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
 std::list<Running> running;
+size_t most_descriptors = kMostDescriptors;  // The limit of the process that last accepted, as it was then.
 std::optional<Reaction> on_change;
 std::optional<Request> taken;  // And not yet accepted, for want of memory.
 std::string no_memory_reply;
@@ -111,7 +112,6 @@ bool take_event(bool outcomes_only) {
 void advance(std::list<Running>::iterator request) {
   HttpConnection& connection = *request->connection;
   try {
-    connection.send();
     const Progress progress = connection.receive();
     if (progress == Progress::waiting) return request->short_since.reset();
     reply(request->ticket, reply_for(progress, connection.reader, request->reply_limit));
@@ -129,6 +129,7 @@ void advance(std::list<Running>::iterator request) {
 bool on_accept() try {
   const SocketPointer socket = offer->socket;
   offer.reset();
+  most_descriptors = limit_of(RLIMIT_NOFILE).rlim_cur;
   while (!taken && take_event(false)) continue;
   on_change->soon();
   if (!taken) return false;
@@ -139,7 +140,8 @@ bool on_accept() try {
   added->reply_limit = request.reply_limit;
   added->connection.emplace(socket, KEEL_MAX_LARGE_REPLY, request.text.view().starts_with("HEAD "),
                             [added] { advance(added); });
-  added->connection->begin(request.text);
+  // The program may answer first, and read the rest when nothing here is left to feed it.
+  socket->send_whole(std::move(request.text));
   running.splice(running.end(), fresh);
   taken.reset();
   return true;
@@ -148,16 +150,11 @@ bool on_accept() try {
   return false;
 }
 
-Address program_address() {
-  const Address ipv6{.family = AF_INET6, .port = port, .any = false};
-  return is_listening(ipv6) && !is_listening(loopback(port)) ? ipv6 : loopback(port);
-}
-
 void make_offer() {
-  if (running.size() * kDescriptorsEach >= limit_of(RLIMIT_NOFILE).rlim_cur) return;
-  const Address address = program_address();
-  const auto socket = std::make_shared<Socket>(address.family, 0);
-  if (socket->connect(address) != 0) return;
+  const std::optional<Address> address = find_listener(port);
+  if (!address || running.size() * kDescriptorsEach >= most_descriptors) return;
+  const auto socket = std::make_shared<Socket>(address->family, 0);
+  if (socket->connect(*address) != 0) return;
   socket->on_accept = on_accept;
   offer.emplace().socket = socket;
   offer->on_change.emplace(socket->changed, [] { on_change->soon(); });
@@ -178,6 +175,13 @@ void look() {
   });
 }
 
+// The first process's end kills the others, whatever they are writing.
+bool is_open_in_child(const Socket& socket) {
+  return std::ranges::any_of(all_processes(), [&](const auto& entry) {
+    return !entry.second->is_first() && socket.peer_is_among(entry.second->descriptors);
+  });
+}
+
 // An exit closes the program's connections, which is how some responses end. After a failure, such a response
 // may be cut short, so its request is abandoned.
 void send_last_replies(bool clean) {
@@ -185,7 +189,7 @@ void send_last_replies(bool clean) {
     HttpConnection& connection = *request.connection;
     try {
       Progress progress = connection.receive();
-      if (progress == Progress::waiting && clean) {
+      if (progress == Progress::waiting && clean && !is_open_in_child(*connection.socket)) {
         connection.reader.end();
         progress = connection.reader.read();
       }
@@ -201,7 +205,7 @@ void start_http() {
   port = http_guest::port_in(launch().environment);
   if (port == 0) return;
   on_change.emplace(Socket::listeners_changed(), [] {
-    if (!serving && is_listening(program_address())) {
+    if (!serving && find_listener(port)) {
       call_runner(KernelCall::serving);
       serving = started = true;
     }

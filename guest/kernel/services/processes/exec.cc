@@ -173,13 +173,17 @@ int64_t sys_execve(uint64_t given_path, User<uint64_t> given_arguments,
   Program program = find_program(path, std::move(arguments), true);
 
   without_fail([&] {
+    Process& process = current_process();
+    process.is_cut_short = process.thread_count > 1;
     leave_program();
     become_first_thread();
     close_descriptors_for_exec();
+    process.is_cut_short = false;
     reset_signals_for_exec();
     delete_created_timers();
     take_ids_of(program.executable.file->status());
-    current_process().has_called_exec = true;
+    process.has_called_exec = true;
+    process.program_serial = new_serial();
     auto& name = current_thread().name = {};
     path.copy(name.data(), name.size() - 1, path.rfind('/') + 1);
     try {
