@@ -37,7 +37,7 @@ template <class Predicate>
 void NumberSet::join(Predicate fills) {
   auto kept = runs_.begin();
   for (auto run = std::next(kept); run != runs_.end(); ++run) {
-    if (fills(kept->gap_to(*run))) {
+    if (fills(*kept, *run)) {
       kept->take_in(*run);
     } else if (++kept != run) {
       *kept = *run;
@@ -90,7 +90,7 @@ void NumberSet::keep_batch_in_runs(size_t most_runs) {
   batch_.clear();
   std::ranges::sort(runs_.begin() + old_size, runs_.end(), {}, &Run::first);
   std::ranges::inplace_merge(runs_, runs_.begin() + old_size, {}, &Run::first);
-  join([](uint64_t gap) { return gap == 0; });
+  join([](const Run& run, const Run& next) { return run.gap_to(next) == 0; });
   while (runs_.size() > most_runs) {
     if (!lengthen_stride()) fill_narrowest(runs_.size() - most_runs);
   }
@@ -139,10 +139,25 @@ bool NumberSet::lengthen_stride() {
   return true;
 }
 
+std::vector<uint64_t> NumberSet::spared_places(size_t most) const {
+  std::vector<uint64_t> places;
+  for (const uint64_t number : expected()) {
+    for (uint64_t lane = 0; lane < lanes_.stride && places.size() < most; ++lane)
+      places.push_back(lanes_.place_of(number + lane));
+  }
+  std::ranges::sort(places);
+  return places;
+}
+
 void NumberSet::fill_narrowest(size_t gaps) {
+  const std::vector<uint64_t> spared = spared_places((runs_.size() - gaps) / 2);
+  const auto width = [&](const Run& run, const Run& next) {
+    const auto place = std::ranges::upper_bound(spared, run.last());
+    return place != spared.end() && *place < next.first ? UINT64_MAX : run.gap_to(next);
+  };
   std::priority_queue<uint64_t> narrowest;
   for (size_t i = 1; i < runs_.size(); ++i) {
-    const uint64_t gap = runs_[i - 1].gap_to(runs_[i]);
+    const uint64_t gap = width(runs_[i - 1], runs_[i]);
     if (narrowest.size() == gaps && gap >= narrowest.top()) continue;
     narrowest.push(gap);
     if (narrowest.size() > gaps) narrowest.pop();
@@ -150,7 +165,8 @@ void NumberSet::fill_narrowest(size_t gaps) {
   const uint64_t widest = narrowest.top();
   size_t as_wide = 0;
   for (; !narrowest.empty() && narrowest.top() == widest; narrowest.pop()) ++as_wide;
-  join([&](uint64_t gap) {
+  join([&](const Run& run, const Run& next) {
+    const uint64_t gap = width(run, next);
     if (gap != widest || as_wide == 0) return gap < widest;
     --as_wide;
     return true;

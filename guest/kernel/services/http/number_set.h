@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -13,7 +14,8 @@ namespace keel::kernel {
 // It never loses a number, and never claims one that was not added. At its limit it first looks for a longer
 // stride, which parts counters that take turns in one range. Failing that, it fills the narrowest gaps
 // between runs, and is unsure of those runs. Such gaps lie among the numbers that a counter has passed, while
-// the gaps ahead of counters are wide.
+// the gaps ahead of counters are wide. With a range for each process, all gaps are as wide, so it also spares
+// those in which it is told to expect more.
 //
 // Random numbers would come to meet those runs, so at the limit they are kept one by one instead. Once there
 // are too many of those too, it is unsure of every other number below the highest.
@@ -28,6 +30,9 @@ class NumberSet {
   void add(uint64_t number, bool may_grow = true);
   Has has(uint64_t number) const;
   bool has_scattered() const { return scattered_ > 0; }
+
+  // Gives numbers that counters have yet to reach.
+  std::function<std::vector<uint64_t>()> expected = [] { return std::vector<uint64_t>(); };
 
  private:
   // Orders numbers by their remainders first. The lanes are so far apart that no run spans two.
@@ -50,11 +55,12 @@ class NumberSet {
     void take_in(const Run& next);
   };
 
-  // Joins each run to the one before it if `fills` is true of the gap between them, which it sees in order.
+  // Joins each run to the one before it if `fills` is true of the two, which it sees in order.
   template <class Predicate>
   void join(Predicate fills);
   uint64_t common_period() const;  // A multiple of those with which the runs repeat here and there.
   bool lengthen_stride();          // Only if that saves runs.
+  std::vector<uint64_t> spared_places(size_t most) const;  // In order.
   void fill_narrowest(size_t gaps);
 
   bool batch_is_scattered() const;

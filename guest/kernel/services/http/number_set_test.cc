@@ -64,6 +64,19 @@ TEST(NumberSet, HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll) {
   }
 }
 
+TEST(NumberSet, ACounterGoesOnAmongManyRangesThatHaveEnded) {
+  NumberSet set(500 * kBytesOfARun, kScattered);
+  uint64_t counter = uint64_t{1} << 32;
+  set.expected = [&] { return std::vector{counter + 1}; };
+  for (uint64_t process = 2; process < 20'000; ++process) {
+    set.add((process << 32) + 1);
+    if (process % 100 != 0) continue;
+    ASSERT_EQ(set.has(++counter), no) << process;
+    set.add(counter);
+  }
+  for (uint64_t process = 2; process < 20'000; ++process) ASSERT_NE(set.has((process << 32) + 1), no);
+}
+
 struct Counter {
   uint64_t next = 0;
   int64_t step = 1;

@@ -24,6 +24,19 @@ size_t bytes_for(size_t share) { return std::min<size_t>(keel_memory_size() / sh
 // They take about ten bytes each, and so up to a sixth of the memory.
 size_t most_scattered() { return keel_memory_size() / 64; }
 
+// Where the counters of running processes are heading: on from their latest numbers, or else through the
+// ranges that the manual gives them.
+std::vector<uint64_t> numbers_ahead(unsigned outlet) {
+  constexpr uint64_t kRange = uint64_t{1} << 32;
+  std::vector<uint64_t> numbers;
+  for (const auto& [id, process] : all_processes()) {
+    if (process->status) continue;
+    const auto latest = process->latest_swaps.find(outlet);
+    numbers.push_back((latest != process->latest_swaps.end() ? latest->second : id * kRange) + 1);
+  }
+  return numbers;
+}
+
 SwapVerdict verdict_of(bool made) { return made ? SwapVerdict::made : SwapVerdict::refused; }
 
 const std::string& made_text() {
@@ -59,6 +72,7 @@ SwapBook::SwapBook(unsigned outlet)
       most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
       old_numbers_(bytes_for(kNumberShare), most_scattered()) {
   forward(SYS_getrandom, &seed_, sizeof seed_);
+  old_numbers_.expected = [outlet] { return numbers_ahead(outlet); };
 }
 
 size_t SwapBook::Outcome::cost() const {
@@ -75,8 +89,9 @@ const SwapBook::Outcome* SwapBook::find_outcome(uint64_t number) const {
 }
 
 SwapPointer SwapBook::ask(const SwapForm& form) {
-  // Forked workers inherit one counter, and two of them may mean two payments by the same fields.
-  const uint64_t hash = form.hash(seed_ + current_process().serial);
+  // Forked workers inherit one counter, and exec starts it again. So two programs may mean two payments by
+  // the same number and fields.
+  const uint64_t hash = form.hash(seed_ + current_process().program_serial);
   const bool is_new = !undecided_.contains(form.number) && find_outcome(form.number) == nullptr &&
                       old_numbers_.has(form.number) == NumberSet::Has::no;
   if (is_new) return send(form, hash);
@@ -120,6 +135,7 @@ SwapPointer SwapBook::send(const SwapForm& form, uint64_t hash) {
   swap->number = number;
   swap->hash = hash;
   swap->is_outcome = true;
+  current_process().latest_swaps[outlet_] = number;
   // Nothing may fail once the swap is made.
   Swaps fresh{{number, swap}};
   auto entry = Swaps{{0, swap}}.extract(0);
