@@ -137,6 +137,7 @@ paths:
                   time_ns: {type: integer, description: By this host's clock}
                   floor: {type: integer, description: "With Keel-Client, that name's floor, or 0"}
                   last_number: {type: integer, description: "With Keel-Client, new numbers must be above this"}
+                  name_reused: {type: boolean, description: "With Keel-Client, whether an earlier VM may have had this name"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/requests:
     parameters: [{$ref: "#/components/parameters/vm"}]

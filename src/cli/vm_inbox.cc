@@ -123,7 +123,13 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
 // A host that is cut off may have given the id of a deleted VM, or the name may have changed hands since.
 Result<Reply> submit_to_present_vm(ApiClient& api, Options& options, const std::string& body) {
   const auto attempt = [&] {
-    return address(api, options).and_then([&](const Addressee&) { return submit(api, options, body); });
+    return address(api, options).and_then([&](const Addressee& to) -> Result<Reply> {
+      if (!to.name_reused) return submit(api, options, body);
+      return fail(Errc::id_required,
+                  "the request was not sent, since an earlier VM named {} may have run number {}. If the "
+                  "request is new, or was first sent to the present VM, add --tag {}",
+                  options.vm, options.number, options.tag);
+    });
   };
   Result<Reply> reply = attempt();
   return !reply && reply.error().is(reason::kOtherVm) ? attempt() : reply;
@@ -277,7 +283,7 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
   sending.add_option("--client", options->client, "Who is asking")->capture_default_str();
   CLI::Option* number = sending.add_option("--number", options->number,
                                            "A repeated number gets the first reply (default: a new one)");
-  sending.add_option("--tag", options->tag, "For a repeat, as the first command's message gives it")
+  sending.add_option("--tag", options->tag, "Names the request's VM, as a command's message gives it")
       ->needs(number);
   for (const auto& [flag, parameter, summary] :
        {std::tuple{"--method", "method", "For a VM with --http (default: POST)"},

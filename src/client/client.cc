@@ -440,7 +440,7 @@ Result<Addressee> ApiClient::identify(std::string_view vm, std::string_view clie
       .and_then(body_json)
       .map([](const Json& answer) {
         return Addressee{answer.at("id"), answer.value("floor", uint64_t{0}),
-                         answer.value("last_number", uint64_t{0})};
+                         answer.value("last_number", uint64_t{0}), answer.value("name_reused", false)};
       });
 }
 

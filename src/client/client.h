@@ -58,6 +58,7 @@ struct Addressee {
   std::string vm_id;   // For kVmIdHeader.
   uint64_t floor = 0;  // This and the next are the client's, and 0 below the seventh level.
   uint64_t last_number = 0;
+  bool name_reused = false;  // An earlier VM may have had the name.
 
   // The time in nanoseconds, as the Python client has it, so that the two can share a name; or more, if the
   // name's numbers are ahead of this clock. Nothing if they have run out.

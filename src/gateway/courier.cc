@@ -13,6 +13,8 @@ static_assert(kRequestsPerLane <= limits::kAwaitedNumbers);
 // Up to this, the next request tells the VM what has been fetched. More is worth a message of its own.
 constexpr size_t kMostUnreleased = 64 * KiB;
 constexpr Duration kBetweenTries = 50ms;
+constexpr size_t kMostRepeats = 256;  // Of one key, waiting here.
+constexpr size_t kAroundHead = 256;   // Room for the mark and the identity.
 
 }  // namespace
 
@@ -20,30 +22,52 @@ Courier::Courier(Ports ports, const HostId& host, BootId life, uint64_t first_nu
     : ports_(std::move(ports)),
       life_(life),
       owner_(std::string(senders::kGateway) + host.value),
-      client_("gateway-" + to_hex(life.value)),
       next_number_(first_number) {}
 
 void Courier::deliver(Submission submission, std::string_view head, std::string_view body, HasLeft has_left,
                       std::function<void(Delivery)> done) {
   KEEL_ASSERT(submission.vm_id);
-  Lane& lane = lane_with_room(submission.vm_id);
-  submission.client = lane.client;
-  submission.number = next_number_++;
   submission.owner = owner_;
-  submission.body = fmt::format("{}{}Keel-Client: {}\r\nKeel-Number: {}\r\n\r\n", http_guest::kWholeMark,
-                                head, submission.client, submission.number);
+  submission.body.reserve(head.size() + body.size() + kAroundHead);
+  submission.body.append(http_guest::kWholeMark).append(head);
+  const size_t head_size = submission.body.size();
   submission.body += body;
-  lane.open.insert(submission.number);
-  send(std::make_shared<Errand>(
-      Errand{std::move(submission), lane, std::move(has_left), std::move(done), ports_.now()}));
+  const auto errand = std::make_shared<Errand>(
+      Errand{std::move(submission), head_size, std::move(has_left), std::move(done), ports_.now()});
+  if (!errand->submission.idempotency) return begin(errand);
+  const auto [line, is_first] = repeats_.try_emplace(likeness_of(errand->submission));
+  if (is_first) return begin(errand);
+  thin_out(line->second);
+  if (line->second.size() >= kMostRepeats)
+    return errand->done({fail(Errc::busy, "too many repeats are waiting")});
+  line->second.push_back(errand);
+}
+
+std::string Courier::likeness_of(const Submission& submission) {
+  return to_hex(submission.vm_id.value) + submission.idempotency->fingerprint + submission.idempotency->key;
+}
+
+void Courier::begin(const std::shared_ptr<Errand>& errand) {
+  // Its caller may have repeated it elsewhere, or have done something else in its place.
+  if (errand->has_left()) return end(*errand, fail(Errc::unavailable, "its caller has left"));
+  Submission& submission = errand->submission;
+  errand->lane = &lane_with_room(submission.vm_id);
+  submission.client = errand->lane->client;
+  submission.number = next_number_++;
+  submission.body.insert(errand->head_size, fmt::format("Keel-Client: {}\r\nKeel-Number: {}\r\n\r\n",
+                                                        submission.client, submission.number));
+  errand->lane->open.insert(submission.number);
+  send(errand);
 }
 
 Courier::Lane& Courier::lane_with_room(VmId vm) {
-  std::deque<Lane>& lanes = lanes_[vm];
+  // A primary of 0.5.0 takes only names that a client could have too.
+  const std::string client = fmt::format(
+      "{}{}", ports_.level() >= kEighthLevel ? senders::kGatewayClient : "gateway-", to_hex(life_.value));
+  std::deque<Lane>& lanes = lanes_[{vm, client}];
   const auto found =
       std::ranges::find_if(lanes, [](const Lane& lane) { return lane.open.size() < kRequestsPerLane; });
-  return found != lanes.end() ? *found
-                              : lanes.emplace_back(Lane{fmt::format("{}-{}", client_, lanes.size())});
+  return found != lanes.end() ? *found : lanes.emplace_back(Lane{fmt::format("{}-{}", client, lanes.size())});
 }
 
 Awaits Courier::next_list(Lane& lane) const {
@@ -53,7 +77,8 @@ Awaits Courier::next_list(Lane& lane) const {
 
 void Courier::send(const std::shared_ptr<Errand>& errand) {
   Submission attempt = errand->submission;
-  attempt.awaits = next_list(errand->lane);
+  attempt.awaits = next_list(*errand->lane);
+  attempt.count_wait(ports_.now() - errand->began);
   ports_.submit(std::move(attempt), lifetime_.guard([this, errand](Result<std::string> reply) {
     answered(errand, std::move(reply));
   }),
@@ -73,11 +98,39 @@ void Courier::answered(const std::shared_ptr<Errand>& errand, Result<std::string
       return ports_.run_after(kBetweenTries, lifetime_.guard([this, errand] { send(errand); }));
   }
   release(*errand, reply ? reply->size() : 0);
-  errand->done({std::move(reply), errand->may_have_run});
+  end(*errand, std::move(reply));
+}
+
+void Courier::end(const Errand& errand, Result<std::string> reply) {
+  if (errand.submission.idempotency) {
+    const auto line = repeats_.find(likeness_of(errand.submission));
+    Errands& repeats = line->second;
+    // If an operator has ended it before it ran, a repeat would run in its place.
+    if (!reply && reply.error().code == Errc::abandoned) {
+      for (const auto& repeat : std::exchange(repeats, {})) repeat->done({reply, true});
+    }
+    thin_out(repeats);
+    if (repeats.empty()) {
+      repeats_.erase(line);
+    } else {
+      const std::shared_ptr<Errand> next = repeats.front();
+      repeats.pop_front();
+      ports_.run_after({}, lifetime_.guard([this, next] { begin(next); }));
+    }
+  }
+  errand.done({std::move(reply), errand.may_have_run});
+}
+
+void Courier::thin_out(Errands& repeats) const {
+  std::erase_if(repeats, [this](const std::shared_ptr<Errand>& repeat) {
+    if (ports_.now() - repeat->began < kLongestHold && !repeat->has_left()) return false;
+    repeat->done({fail(Errc::unknown, "the first request with its key has no reply yet"), true});
+    return true;
+  });
 }
 
 void Courier::release(const Errand& errand, size_t reply_bytes) {
-  Lane& lane = errand.lane;
+  Lane& lane = *errand.lane;
   const Submission& sent = errand.submission;
   lane.open.erase(sent.number);
   lane.fetched_bytes += reply_bytes + limits::kAwaitedReplyCharge;

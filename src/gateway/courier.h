@@ -2,6 +2,9 @@
 //
 // Each gets a number under a client's name that only this life of the host uses. It is listed as awaited, so
 // that the VM keeps its reply until that is fetched.
+//
+// Repeats of one key go one at a time. So however many there are, the VM has one of them from each host, and
+// those whose callers have left meanwhile cost it nothing.
 #pragma once
 
 #include <deque>
@@ -10,6 +13,7 @@
 
 #include "base/lifetime.h"
 #include "protocol/wire/submission.h"
+#include "protocol/wire/version.h"
 
 namespace keel::gateway {
 
@@ -28,6 +32,7 @@ class Courier {
     std::function<void(Submission, Callback<std::string>, HasLeft)> submit;  // As Node::submit.
     std::function<Time()> now;
     std::function<void(Duration, std::function<void()>)> run_after;
+    std::function<Version()> level;
   };
 
   Courier(Ports ports, const HostId& host, BootId life, uint64_t first_number);
@@ -47,13 +52,19 @@ class Courier {
   };
   struct Errand {
     Submission submission;
-    Lane& lane;
+    size_t head_size = 0;  // Where its identity goes in the body.
     HasLeft has_left;
     std::function<void(Delivery)> done;
     Time began;
+    Lane* lane = nullptr;  // Once it has its identity.
     bool may_have_run = false;
   };
+  using Errands = std::deque<std::shared_ptr<Errand>>;
 
+  static std::string likeness_of(const Submission& submission);
+  void begin(const std::shared_ptr<Errand>& errand);
+  void end(const Errand& errand, Result<std::string> reply);
+  void thin_out(Errands& repeats) const;
   Lane& lane_with_room(VmId vm);
   Awaits next_list(Lane& lane) const;
   void send(const std::shared_ptr<Errand>& errand);
@@ -63,9 +74,9 @@ class Courier {
   const Ports ports_;
   const BootId life_;
   const std::string owner_;
-  const std::string client_;
   uint64_t next_number_;
-  std::map<VmId, std::deque<Lane>> lanes_;
+  std::map<std::pair<VmId, std::string>, std::deque<Lane>> lanes_;  // With what their names begin with.
+  std::map<std::string, Errands> repeats_;  // By the likeness of the one on its way, for which they wait.
   Lifetime lifetime_;
 };
 

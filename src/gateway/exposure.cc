@@ -17,7 +17,6 @@ constexpr int kFormat = 1;
 constexpr size_t kLongestHostname = 253;
 constexpr size_t kLongestLabel = 63;
 constexpr size_t kMostCredentialHeaders = 16;
-constexpr int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::array kOldDefault{401, 403, 404, 429};
 constexpr const char* kChosenMark = "no_effect_is_chosen";
 
@@ -144,7 +143,7 @@ Result<Exposure> decode_exposure(std::string_view text) try {
 }
 
 Result<Exposure> succeed(const std::optional<Exposure>& last, Exposure wanted, bool accepts_repeats,
-                         int64_t now_ns) {
+                         Duration deleted_for) {
   wanted.longest_lifetime_s = wanted.terms.key_lifetime_s;
   if (!last) return wanted;
   if (last->vm_id == wanted.vm_id) {
@@ -157,11 +156,11 @@ Result<Exposure> succeed(const std::optional<Exposure>& last, Exposure wanted, b
                 "{0} leads to the VM {1}: see `keel vm unexpose {1} {0}`", last->hostname, last->vm);
   }
   // While that VM exists, a host that is cut from the lease store may still be bringing it new keys.
-  const int64_t free_at = last->vm_deleted_ns + static_cast<int64_t>(last->longest_lifetime_s) * kNsPerSecond;
-  if (accepts_repeats || (last->vm_deleted_ns != 0 && now_ns >= free_at)) return wanted;
+  const Duration wait = std::chrono::seconds(last->longest_lifetime_s) - deleted_for;
+  if (accepts_repeats || (last->vm_deleted_ns != 0 && wait <= Duration{})) return wanted;
   const std::string way_out = last->vm_deleted_ns == 0
                                   ? fmt::format("Delete that VM and wait {} s", last->longest_lifetime_s)
-                                  : fmt::format("Wait {} s", (free_at - now_ns) / kNsPerSecond + 1);
+                                  : fmt::format("Wait {} s", wait / 1s + 1);
   return fail(
       Errc::conflict, reason::kKeysStillLive,
       "{} has led to another VM, {} with id {}, and a client that repeats one of its idempotency keys "

@@ -30,7 +30,7 @@ struct Exposure {
   bool exposed = true;
   Terms terms;
   uint64_t longest_lifetime_s = 0;  // That any of the VM's keys under this hostname was given.
-  int64_t vm_deleted_ns = 0;        // By when the VM had been deleted, or 0.
+  int64_t vm_deleted_ns = 0;        // When the VM was deleted, by some host's date, or 0.
   int64_t changed_ns = 0;           // Rises with each change, even through a rebuild of the lease store.
   bool had_old_default = false;     // See `from_stored`.
   std::string unknown;              // The fields of later versions.
@@ -52,8 +52,8 @@ std::string encode(const Exposure& exposure);
 Result<Exposure> decode_exposure(std::string_view text);
 
 // The record with which `wanted` may replace `last`. A VM knows only its own keys, so a client's repeat would
-// run again at another one.
+// run again at another one. `deleted_for` is how long the last VM has surely been gone.
 Result<Exposure> succeed(const std::optional<Exposure>& last, Exposure wanted, bool accepts_repeats,
-                         int64_t now_ns);
+                         Duration deleted_for);
 
 }  // namespace keel::gateway

@@ -37,6 +37,7 @@ struct Gateway::Call {
   HttpRequest request;
   HttpRespond respond;
   std::string hostname;
+  Time arrived;  // At this machine, which may be long before a process that was frozen read it.
 };
 
 Result<> Gateway::listen(const Address& address, const Tls& tls, size_t connections) {
@@ -66,20 +67,25 @@ Result<std::shared_ptr<void>> Gateway::admit(uint64_t large_body) {
 }
 
 void Gateway::handle(HttpRequest request, HttpRespond respond) {
-  if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down"));
   Result<std::string> hostname = take_hostname(request);
   if (!hostname) return respond(refusal(400, "invalid", hostname.error().message));
   // Under an exposed hostname, every path is the program's.
   if (asks_if_ready(request) && !hostnames_.find(*hostname)) {
-    return respond(ready_ ? HttpResponse{.body = "ready\n", .content_type = "text/plain"}
-                          : refusal(503, "unavailable", "this host is starting, stopping or cut off"));
+    if (readiness_ == Readiness::stopping && request.target.ends_with("?stopping=404"))
+      return respond(refusal(404, "unavailable", "this host is finishing its requests"));
+    return respond(readiness_ == Readiness::ready
+                       ? HttpResponse{.body = "ready\n", .content_type = "text/plain"}
+                       : refusal(503, "unavailable", "this host is starting, stopping or cut off"));
   }
+  if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down"));
   ++open_;
   const auto counted = [this, respond = std::move(respond)](HttpResponse response) {
     respond(std::move(response));
     --open_;
   };
-  route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname)}), Copy::as_it_is);
+  const Time arrived = steady_now() - request.unread_for;
+  route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname), arrived}),
+        Copy::as_it_is);
 }
 
 void Gateway::route(const CallPointer& call, Copy copy) {
@@ -95,6 +101,7 @@ void Gateway::route(const CallPointer& call, Copy copy) {
   Submission submission{.vm = exposure->vm, .vm_id = exposure->vm_id, .idempotency = std::move(*idempotency)};
   run_soon(core_, [this, call, copy, submission = std::move(submission),
                    head = head_for_program(request, *certificate)]() mutable {
+    submission.count_wait(steady_now() - call->arrived);
     courier_.deliver(std::move(submission), head, call->request.body, call->request.caller_has_left,
                      std::bind_front(&Gateway::answer, this, call, copy));
   });

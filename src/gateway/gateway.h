@@ -12,6 +12,8 @@ namespace keel::gateway {
 // Stop that thread before destroying it.
 class Gateway {
  public:
+  enum class Readiness : uint8_t { unfit, ready, stopping };
+
   Gateway(Executor own, Executor core, Hostnames& hostnames, Courier& courier)
       : own_(std::move(own)), core_(std::move(core)), hostnames_(hostnames), courier_(courier) {}
 
@@ -19,7 +21,7 @@ class Gateway {
 
   // These are for any thread.
   bool asks_for_certificate(std::string_view server_name) const;
-  void set_ready(bool ready) { ready_ = ready; }
+  void set_readiness(Readiness readiness) { readiness_ = readiness; }
   void close() { closed_ = true; }  // It refuses new requests from now on.
   size_t open_requests() const { return open_; }
 
@@ -39,7 +41,7 @@ class Gateway {
   const Executor core_;
   Hostnames& hostnames_;
   Courier& courier_;
-  std::atomic<bool> ready_ = false;
+  std::atomic<Readiness> readiness_ = Readiness::unfit;
   std::atomic<bool> closed_ = false;
   std::atomic<size_t> open_ = 0;
   // Of the bodies that it holds. A request can outlive the gateway.

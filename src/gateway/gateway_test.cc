@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/hostnames.h"
 #include "gateway/messages.h"
 #include "protocol/wire/reasons.h"
 
@@ -12,9 +13,10 @@ using testing::IsEmpty;
 
 class CourierTest : public testing::Test {
  protected:
-  void deliver() {
+  void deliver(std::optional<Idempotency> idempotency = {}) {
     courier_.deliver(
-        {.vm = "pay", .vm_id = VmId{7}}, "POST / HTTP/1.1\r\n", "body", [this] { return has_left_; },
+        {.vm = "pay", .vm_id = VmId{7}, .idempotency = std::move(idempotency)}, "POST / HTTP/1.1\r\n", "body",
+        [this] { return has_left_; },
         [this](Delivery delivery) { delivered_.push_back(std::move(delivery)); });
   }
   void answer_last(Result<std::string> reply) { std::exchange(answers_.back(), nullptr)(std::move(reply)); }
@@ -28,7 +30,8 @@ class CourierTest : public testing::Test {
                       sent_.push_back(std::move(submission));
                       answers_.push_back(std::move(done));
                     },
-                    [this] { return now_; }, [](Duration, const std::function<void()>& task) { task(); }},
+                    [this] { return now_; }, [](Duration, const std::function<void()>& task) { task(); },
+                    [] { return kEighthLevel; }},
                    HostId{"h1"},
                    BootId{0xabc},
                    100};
@@ -92,6 +95,62 @@ TEST_F(CourierTest, ReleasesALargeReplyAtOnce) {
   EXPECT_THAT(sent_.back().awaits.value().numbers, ElementsAre(100));
 }
 
+TEST_F(CourierTest, SendsRepeatsOfAKeyOneAtATimeAndNoneWhoseCallerHasLeft) {
+  for (int i = 0; i < 100; ++i) deliver(Idempotency{"key", "same"});
+  EXPECT_EQ(sent_.size(), 1);
+  now_ += 7s;
+  answer_last("reply");
+  ASSERT_EQ(sent_.size(), 2);
+  EXPECT_EQ(sent_[1].idempotency.value().held_for, 7s);
+  has_left_ = true;
+  answer_last("reply");
+  deliver();
+  EXPECT_EQ(sent_.size(), 2);
+  EXPECT_EQ(delivered_.size(), 101);
+}
+
+TEST(DeletionAges, CountOnlyWhileTheHostRuns) {
+  const Exposure deleted{.hostname = "pay.example", .vm_deleted_ns = 5};
+  DeletionAges first("", Time());
+  first.see(deleted, Time() + 100s);
+  DeletionAges second(first.to_save(Time() + 130s), Time() + 9h);
+  second.see(deleted, Time() + 9h);
+  EXPECT_EQ(second.of(deleted, Time() + 9h + 2s), 32s);
+  EXPECT_EQ(second.of({.hostname = "pay.example", .vm_deleted_ns = 6}, Time() + 10h), 0s);
+}
+
+struct StoreToRead : LeaseStore {
+  void get(std::string key, Callback<Entry> done) override {
+    done(Entry{key, std::to_string(entries.size())});
+  }
+  void list(std::string, Callback<std::vector<Entry>> done) override { done(entries); }
+  void swap_if(std::vector<Entry>, std::string, Revision, std::optional<std::string>,
+               Callback<Swapped>) override {
+    ADD_FAILURE();
+  }
+  uint64_t cluster() const override { return 1; }
+
+  std::vector<Entry> entries;
+};
+
+TEST(Hostnames, AChangeLeavesTheOtherRecordsAsTheyAreAndOnlyTheLatestCopyIsWritten) {
+  StoreToRead store;
+  std::vector<std::function<std::optional<std::string>()>> saves;
+  Hostnames hostnames(store, {[](const char*) { return ""; },
+                              [&](const char*, auto text) { saves.push_back(std::move(text)); },
+                              [] { return 0; }, [] { return Time(); }});
+  const auto expose = [&](const std::string& hostname) {
+    store.entries.push_back({"/keel/hostnames/" + hostname, encode(Exposure{.hostname = hostname})});
+    hostnames.refresh([](const Result<>& done) { EXPECT_TRUE(done); });
+  };
+  expose("first");
+  const auto first = hostnames.find("first");
+  expose("second");
+  EXPECT_EQ(hostnames.find("first"), first);
+  EXPECT_EQ(saves.at(0)(), std::nullopt);
+  EXPECT_EQ(saves.at(1)(), store.entries[0].value + '\n' + store.entries[1].value + '\n');
+}
+
 TEST(GatewayResponse, EndsWhereTheReplyEndsWhateverAGuestSays) {
   const std::string second = "HTTP/1.1 200 OK\r\n\r\n";
   const HttpResponse response =
@@ -118,18 +177,17 @@ TEST(GatewayRequest, AWholeUrlGivesTheHostname) {
 }
 
 TEST(Exposure, AHostnameIsFreeOnceItsLongestKeysHaveOutlivedTheirVm) {
-  constexpr int64_t kSecond = 1'000'000'000;
-  Exposure last = succeed({}, {.vm_id = VmId{1}, .terms = {.key_lifetime_s = 50}}, false, 0).value();
-  last = succeed(last, {.vm_id = VmId{1}, .terms = {.key_lifetime_s = 1}}, false, 0).value();
+  Exposure last = succeed({}, {.vm_id = VmId{1}, .terms = {.key_lifetime_s = 50}}, false, 0s).value();
+  last = succeed(last, {.vm_id = VmId{1}, .terms = {.key_lifetime_s = 1}}, false, 0s).value();
   EXPECT_EQ(decode_exposure(encode(last)), last);
   const Exposure heir{.vm_id = VmId{2}};
-  EXPECT_TRUE(succeed(last, heir, true, 999 * kSecond).error().is(reason::kHostnameTaken));
+  EXPECT_TRUE(succeed(last, heir, true, 999s).error().is(reason::kHostnameTaken));
   last.exposed = false;
-  EXPECT_TRUE(succeed(last, heir, false, 999 * kSecond).error().is(reason::kKeysStillLive));
-  last.vm_deleted_ns = 10 * kSecond;
-  EXPECT_FALSE(succeed(last, heir, false, 60 * kSecond - 1));
-  EXPECT_TRUE(succeed(last, heir, false, 60 * kSecond));
-  EXPECT_TRUE(succeed(last, heir, true, 0));
+  EXPECT_TRUE(succeed(last, heir, false, 999s).error().is(reason::kKeysStillLive));
+  last.vm_deleted_ns = 10;
+  EXPECT_FALSE(succeed(last, heir, false, 50s - 1ns));
+  EXPECT_TRUE(succeed(last, heir, false, 50s));
+  EXPECT_TRUE(succeed(last, heir, true, 0s));
 }
 
 }  // namespace

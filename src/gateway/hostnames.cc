@@ -10,37 +10,55 @@ namespace {
 constexpr const char* kPrefix = "/keel/hostnames/";
 constexpr const char* kEditionKey = "/keel/hostnames-edition";
 // A writer that died before it renewed the edition confirmed nothing, but hosts must come to agree.
-constexpr int kRoundsBetweenLists = 60;
+constexpr Duration kListEvery = 1min;
+
+constexpr const char* kRecordsFile = "hostnames";
+constexpr const char* kAgesFile = "hostname-deletions";
+constexpr Duration kSaveAgesEvery = 1min;
 
 }  // namespace
 
-Hostnames::Hostnames(LeaseStore& leases, std::string_view saved, std::function<void(std::string)> save,
-                     std::function<int64_t()> wall_clock_ns)
-    : leases_(leases), save_(std::move(save)), wall_clock_ns_(std::move(wall_clock_ns)) {
+Hostnames::Hostnames(LeaseStore& leases, Ports ports)
+    : leases_(leases),
+      ports_(std::move(ports)),
+      ages_(ports_.load(kAgesFile), ports_.now()),
+      ages_saved_at_(ports_.now()) {
+  const std::string saved = ports_.load(kRecordsFile);
+  Records records;
   for (const auto line : std::views::split(saved, '\n')) {
-    if (const Result<Exposure> record = decode_exposure({line.begin(), line.end()}))
-      records_[record->hostname] = std::make_shared<Exposure>(*record);
+    const std::string text(line.begin(), line.end());
+    const Result<Exposure> exposure = decode_exposure(text);
+    if (!exposure) continue;
+    records[exposure->hostname] = std::make_shared<Record>(Record{*exposure, text});
+    ages_.see(*exposure, ports_.now());
   }
-  has_copy_ = !records_.empty();
+  has_copy_ = !records.empty();
+  records_ = std::make_shared<Records>(std::move(records));
+}
+
+Hostnames::Snapshot Hostnames::snapshot() const {
+  const std::scoped_lock lock(mutex_);
+  return records_;
 }
 
 std::shared_ptr<const Exposure> Hostnames::find(const std::string& hostname) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = records_.find(hostname);
-  return found != records_.end() && found->second->exposed ? found->second : nullptr;
+  const Snapshot records = snapshot();
+  const auto found = records->find(hostname);
+  if (found == records->end() || !found->second->exposure.exposed) return nullptr;
+  return {found->second, &found->second->exposure};
 }
 
 std::optional<Exposure> Hostnames::copy_of(const std::string& hostname) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = records_.find(hostname);
-  return found == records_.end() ? std::nullopt : std::optional(*found->second);
+  const Snapshot records = snapshot();
+  const auto found = records->find(hostname);
+  return found == records->end() ? std::nullopt : std::optional(found->second->exposure);
 }
 
 std::vector<Exposure> Hostnames::all() const {
-  const std::scoped_lock lock(mutex_);
+  const Snapshot records = snapshot();
   std::vector<Exposure> all;
-  all.reserve(records_.size());
-  for (const auto& [hostname, record] : records_) all.push_back(*record);
+  all.reserve(records->size());
+  for (const auto& [hostname, record] : *records) all.push_back(record->exposure);
   return all;
 }
 
@@ -54,7 +72,7 @@ void Hostnames::begin_round() {
   this_round_ = std::exchange(next_round_, {});
   leases_.get(kEditionKey, lifetime_.guard([this](const Result<Entry>& edition) {
     if (!edition) return end_round(pass_on(edition));
-    if (edition->value == edition_ && ++rounds_since_list_ < kRoundsBetweenLists) return end_round({});
+    if (edition->value == edition_ && ports_.now() - listed_at_ < kListEvery) return end_round({});
     leases_.list(kPrefix, lifetime_.guard([this, edition = edition->value](const auto& entries) {
       end_round(entries.map([&](const std::vector<Entry>& listed) { take_list(listed, edition); }));
     }));
@@ -62,37 +80,53 @@ void Hostnames::begin_round() {
 }
 
 void Hostnames::take_list(const std::vector<Entry>& entries, const std::string& edition) {
+  const Time now = ports_.now();
+  Records records = *snapshot();
   std::map<std::string, Revision> behind;  // The store's records that are older than the copy's, or missing.
-  for (const Exposure& own : all()) behind[own.hostname] = 0;
-  bool changed = false;
+  for (const auto& [hostname, own] : records) behind[hostname] = 0;
   for (const Entry& entry : entries) {
     const std::string hostname = entry.key.substr(std::string_view(kPrefix).size());
+    const std::shared_ptr<const Record> own = behind.erase(hostname) > 0 ? records.at(hostname) : nullptr;
+    if (own && own->text == entry.value) continue;
     const Result<Exposure> stored = decode_exposure(entry.value);
-    const std::optional<Exposure> own = copy_of(hostname);
-    behind.erase(hostname);
-    const std::scoped_lock lock(mutex_);
     if (!stored) {
       // Its terms may be stricter than the copy's.
       if (own) spdlog::warn("{} is not served: {}", hostname, stored.error().message);
-      changed |= records_.erase(hostname) > 0;
-    } else if (own && own->changed_ns > stored->changed_ns) {
+      records.erase(hostname);
+    } else if (own && own->exposure.changed_ns > stored->changed_ns) {
       behind[hostname] = entry.revision;
-    } else if (own != *stored) {
-      records_[hostname] = std::make_shared<Exposure>(*stored);
-      changed = true;
+    } else {
+      records[hostname] = std::make_shared<Record>(Record{*stored, entry.value});
+      ages_.see(*stored, now);
     }
   }
   has_copy_ = true;
-  rounds_since_list_ = 0;
+  listed_at_ = now;
   edition_ = behind.empty() ? std::optional(edition) : std::nullopt;
   for (const auto& [hostname, revision] : behind) {
-    leases_.swap(kPrefix + hostname, revision, encode(*copy_of(hostname)),
+    leases_.swap(kPrefix + hostname, revision, records.at(hostname)->text,
                  lifetime_.guard([this](const Result<Swapped>&) { renew_edition([](const Result<>&) {}); }));
   }
-  if (!changed) return;
-  std::string text;
-  for (const Exposure& record : all()) text += encode(record) + '\n';
-  save_(std::move(text));
+  if (records != *snapshot()) publish(std::move(records));
+  if (now - ages_saved_at_ < kSaveAgesEvery) return;
+  ages_saved_at_ = now;
+  if (std::string ages = ages_.to_save(now); !ages.empty()) ports_.save(kAgesFile, [ages] { return ages; });
+}
+
+void Hostnames::publish(Records records) {
+  const Snapshot next = std::make_shared<Records>(std::move(records));
+  {
+    const std::scoped_lock lock(mutex_);
+    records_ = next;
+  }
+  // One that has been replaced before its turn is not worth writing.
+  ports_.save(kRecordsFile, [wanted = std::weak_ptr(next)]() -> std::optional<std::string> {
+    const Snapshot still = wanted.lock();
+    if (!still) return std::nullopt;
+    std::string text;
+    for (const auto& [hostname, record] : *still) text.append(record->text).push_back('\n');
+    return text;
+  });
 }
 
 void Hostnames::end_round(const Result<>& result) {
@@ -116,7 +150,7 @@ void Hostnames::read(const std::string& hostname, Callback<std::optional<Exposur
 }
 
 void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Callback<> done) {
-  next.changed_ns = std::max(wall_clock_ns_(), last ? last->changed_ns + 1 : 0);
+  next.changed_ns = std::max(ports_.wall_clock_ns(), last ? last->changed_ns + 1 : 0);
   const auto overtaken = fail(Errc::busy, "another command has just changed {}", next.hostname);
   const auto swapped = [=, this, done = std::move(done)](const Result<Swapped>& result) {
     if (!result) return done(pass_on(result));
@@ -139,8 +173,8 @@ void Hostnames::renew_edition(Callback<> done) {
   };
   leases_.get(kEditionKey, lifetime_.guard([this, end](const Result<Entry>& edition) {
     if (!edition) return end(edition);
-    leases_.swap(kEditionKey, edition->revision, fmt::format("{}-{}", wall_clock_ns_(), edition->revision),
-                 end);
+    leases_.swap(kEditionKey, edition->revision,
+                 fmt::format("{}-{}", ports_.wall_clock_ns(), edition->revision), end);
   }));
 }
 

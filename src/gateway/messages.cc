@@ -25,6 +25,13 @@ bool is_of_one_hop(std::string_view name) {
                           "Transfer-Encoding", "Upgrade", "Content-Length"});
 }
 
+// Keel or a load balancer has gone by these, so a client cannot hide them from the program by naming them in
+// Connection.
+bool is_relied_on(std::string_view name) {
+  return is_one_of(name, {"Host", "Idempotency-Key", "Forwarded", "X-Real-IP"}) ||
+         iequals(name.substr(0, std::strlen("X-Forwarded-")), "X-Forwarded-");
+}
+
 void add_field(std::string& head, std::string_view name, std::string_view value) {
   head.append(name).append(": ").append(value).append(kLineEnd);
 }
@@ -34,11 +41,11 @@ HttpResponse refusal_for(const Error& error, Ran ran) {
     return refusal(422, "key-mismatch",
                    "this Idempotency-Key was first used with another method, path, body or credentials", ran);
   }
-  if (error.is(reason::kKeysFull))
-    return refusal(503, "keys-full", "the service has no room for new keys", ran);
   if (error.code == Errc::abandoned)
-    return refusal(502, "abandoned", "the program took the request, and ended without a response", ran);
+    return refusal(502, "abandoned", "the program ended without a response, or an operator ended the request",
+                   ran);
   if (ran == Ran::maybe) return refusal(504, "in-doubt", "no response has come", ran);
+  if (error.is(reason::kKeysFull)) return refusal(503, "keys-full", "the service has no room for new keys");
   // The cluster's own words name its VMs and hosts, which are no business of a stranger's.
   if (error.code == Errc::busy) return refusal(503, "busy", "too many requests are waiting for the service");
   if (error.code == Errc::invalid) return refusal(502, "no-http-port", "the program has no HTTP port");
@@ -99,7 +106,7 @@ std::string head_for_program(const HttpRequest& request,
       return boost::beast::http::token_list(option).exists(name);
     };
     if (!is_of_one_hop(name) && !is_keels_field(name) && !iequals(name, "Expect") &&
-        std::ranges::none_of(options, names_it))
+        (is_relied_on(name) || std::ranges::none_of(options, names_it)))
       add_field(head, name, value);
   }
   if (has_body) add_field(head, "Content-Length", std::to_string(request.body.size()));

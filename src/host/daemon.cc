@@ -38,7 +38,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kKnownHostsName = "known-hosts";
 constexpr size_t kMaxKnownHosts = 16 * MiB;
-constexpr const char* kHostnamesName = "hostnames";
 constexpr size_t kMaxHostnames = 2 * gateway::kMostHostnames * gateway::kLargestClientCa;
 constexpr Duration kHandOverWait = 3s;  // A VM with no current backup cannot leave, and fails over instead.
 constexpr Duration kRequestWait = 5s;
@@ -267,8 +266,13 @@ class Daemon : Observer {
   }
 
   void remember(const char* file, std::string text) {
-    run_soon(files_.executor(), [this, file, text = std::move(text)] {
-      const Result<> saved = replace_file(config_.log_dir / file, text);
+    remember_later(file, [text = std::move(text)] { return text; });
+  }
+
+  void remember_later(const char* file, std::function<std::optional<std::string>()> make_text) {
+    run_soon(files_.executor(), [this, file, make_text = std::move(make_text)] {
+      const std::optional<std::string> text = make_text();
+      const Result<> saved = text ? replace_file(config_.log_dir / file, *text) : Result<>();
       if (!saved) spdlog::warn("{}", saved.error().message);
     });
   }
@@ -333,8 +337,12 @@ class Daemon : Observer {
   }
 
   Result<> serve() {
-    hostnames_.emplace(*leases_, read_file(config_.log_dir / kHostnamesName, kMaxHostnames).value_or(""),
-                       std::bind_front(&Daemon::remember, this, kHostnamesName), wall_clock_ns);
+    hostnames_.emplace(
+        *leases_,
+        gateway::Hostnames::Ports{[this](const char* file) {
+                                    return read_file(config_.log_dir / file, kMaxHostnames).value_or("");
+                                  },
+                                  std::bind_front(&Daemon::remember_later, this), wall_clock_ns, steady_now});
     services_.emplace(Services{config_,
                                boot_,
                                tls_,

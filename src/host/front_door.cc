@@ -13,7 +13,6 @@ namespace {
 using gateway::Courier;
 
 constexpr Duration kPollEvery = gateway::Hostnames::kPollEvery;
-constexpr Duration kStoreIsSilent = kPollEvery * 3 / 2;
 constexpr Duration kCutOff = kPollEvery * 7 / 2;
 constexpr size_t kHostsToAsk = 6;
 
@@ -34,9 +33,11 @@ Courier::Ports ports_of(const Services& services) {
     };
     services.node.submit(std::move(submission), answered, std::move(has_left));
   };
-  return {submit, steady_now, [&services](Duration delay, std::function<void()> task) {
+  return {submit, steady_now,
+          [&services](Duration delay, std::function<void()> task) {
             run_after(services.core, delay, std::move(task));
-          }};
+          },
+          [&services] { return services.node.level(); }};
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ Result<> check_gateway_certificate(const HostConfig& config) {
              : Result<>();
 }
 
-// Numbers begin at the time, above any floor that the retired names of this host's earlier lives have left.
+// Numbers begin at the time, above any floor that a primary of 0.5.0 has from this host's earlier lives.
 FrontDoor::FrontDoor(const Services& services, IoThread& thread)
     : services_(services),
       thread_(thread),
@@ -57,7 +58,10 @@ FrontDoor::FrontDoor(const Services& services, IoThread& thread)
 
 Result<> FrontDoor::open() {
   const std::optional<Address>& address = services_.config.gateway_address;
-  if (!address) return {};
+  if (!address) {
+    poll();
+    return {};
+  }
   const Result<Tls> tls =
       load_tls(services_.config, std::bind_front(&gateway::Gateway::asks_for_certificate, &gateway_));
   if (!tls) return pass_on(tls);
@@ -83,7 +87,7 @@ void FrontDoor::close() {
 }
 
 void FrontDoor::poll() {
-  if (steady_now() - store_answered_at_ > kStoreIsSilent) look_for_other_racks();
+  if (tls_) look_for_other_racks();
   services_.hostnames.refresh(lifetime_.guard([this](const Result<>& refreshed) {
     if (refreshed) note_contact(store_answered_at_);
   }));
@@ -91,7 +95,6 @@ void FrontDoor::poll() {
   poller_.after(kPollEvery, [this] { poll(); });
 }
 
-// VMs run on without the lease store, so its silence alone must not send every load balancer away.
 void FrontDoor::look_for_other_racks() {
   std::vector<HostId> others;
   for (const auto& [name, host] : services_.addresses.records()) {
@@ -100,10 +103,12 @@ void FrontDoor::look_for_other_racks() {
   std::ranges::shuffle(others, std::minstd_rand(std::random_device()()));
   others.resize(std::min(others.size(), kHostsToAsk));
   const auto count = [this, asked = others.size()](const std::map<HostId, HostReport>& answers) {
-    if (!answers.empty() && 2 * answers.size() >= asked) note_contact(racks_answered_at_);
+    if (!answers.empty()) note_contact(any_answered_at_);
+    if (!answers.empty() && 2 * answers.size() >= asked) note_contact(most_answered_at_);
   };
+  if (others.empty()) return note_contact(any_answered_at_);
   // No VM can have this name, so the answers are small.
-  if (!others.empty()) services_.node.survey(others, "-", kPollEvery / 2, lifetime_.guard(count));
+  services_.node.survey(others, "-", kPollEvery / 2, lifetime_.guard(count));
 }
 
 void FrontDoor::note_contact(Time& when) {
@@ -111,9 +116,13 @@ void FrontDoor::note_contact(Time& when) {
   update_readiness();
 }
 
+// Requests need the other hosts. VMs run on without the lease store, or without many of the hosts, so neither
+// loss alone must send every load balancer away.
 void FrontDoor::update_readiness() {
-  const bool in_touch = steady_now() - std::max(store_answered_at_, racks_answered_at_) < kCutOff;
-  gateway_.set_ready(!leaving_ && in_touch && services_.hostnames.has_copy());
+  using enum gateway::Gateway::Readiness;
+  const Time contact = std::max(std::min(store_answered_at_, any_answered_at_), most_answered_at_);
+  const bool is_fit = steady_now() - contact < kCutOff && services_.hostnames.has_copy();
+  gateway_.set_readiness(leaving_ ? stopping : is_fit ? ready : unfit);
 }
 
 }  // namespace keel::host

@@ -15,7 +15,7 @@ class FrontDoor {
  public:
   FrontDoor(const Services& services, IoThread& thread);
 
-  Result<> open();  // It does nothing on a host with no `gateway_address`.
+  Result<> open();  // With no `gateway_address`, it only keeps the hostnames up to date.
   void reload_certificate() const;
   void leave();  // Tells load balancers to go elsewhere, and still serves.
   void close();
@@ -34,7 +34,8 @@ class FrontDoor {
   gateway::Gateway gateway_;
   Timer poller_;
   Time store_answered_at_ = kLongAgo;
-  Time racks_answered_at_ = kLongAgo;
+  Time any_answered_at_ = kLongAgo;  // Of the hosts in other racks that it asked.
+  Time most_answered_at_ = kLongAgo;
   bool leaving_ = false;
   Lifetime lifetime_;
 };

@@ -1,6 +1,8 @@
 // Calls from one VM to another. The callee's guest fails any run in which a payment reaches it twice.
 #include <gmock/gmock.h>
 
+#include "protocol/calls/call_text.h"
+#include "protocol/calls/vm_calls.h"
 #include "sim/callers.h"
 #include "sim/nemesis.h"
 #include "sim/scenarios/calling.h"
@@ -278,6 +280,25 @@ TEST_F(CallingVm, ACallerThatIsRecoveredByForceIsHeldAndThenLearnsItsOpenCalls) 
   EXPECT_EQ(told(order), 0);
   accept_calls("vm");
   EXPECT_EQ(told(order), kPaid);
+}
+
+// Hosts that a forced recovery gave up have calls of which their successor knows nothing.
+TEST_F(CallingVm, NoNewCallOfAnEarlierGenerationIsTaken) {
+  const VmRecord earlier = vm().record();
+  ASSERT_TRUE(move_to(B));
+  ASSERT_EQ(told(pay({})), kPaid);
+  D.crash();
+  ASSERT_TRUE(within(10s, [&] { return vm(kCallee).record().holder != D.name; }));
+  wait(2s);
+  Call forgotten;
+  forgotten.callee = kCallee;
+  forgotten.has_effect = true;
+  const uint64_t number = inbox_number({earlier.generation, 1});
+  Submission late = submission_for(earlier, forgotten, number, {.method = "POST", .target = "/"});
+  late.awaits = {.serial = number, .numbers = {number}};
+  const auto answer = ask<Answer>([&](auto done) { callee_holder().node().submit(late, std::move(done)); });
+  ASSERT_FALSE(answer);
+  EXPECT_THAT(answer.error().message, HasSubstr("a later generation"));
 }
 
 TEST_F(CallingVm, ACalleeThatIsRecoveredByForceIsHeldAndItsCallersWait) {

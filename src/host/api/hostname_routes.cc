@@ -28,14 +28,41 @@ Exposure with_vm_deleted(Exposure exposure) {
   return exposure;
 }
 
-void list(const Services& services, const Exchange& exchange) {
-  services.hostnames.refresh(exchange.then([&services, exchange] {
+// The answer to a listing, which can have many megabytes. So the worker makes it, once for each change, and
+// all who ask share it.
+class Listing {
+ public:
+  HttpResponse response_for(const gateway::Hostnames::Snapshot& records) {
+    if (std::exchange(of_, records).lock() != records) text_ = text_of(*records);
+    return {.stream = [text = text_, sent = size_t{0}](const Callback<std::string>& give) mutable {
+      std::string piece = text->substr(sent, kPiece);
+      sent += piece.size();
+      give(std::move(piece));
+    }};
+  }
+
+ private:
+  static constexpr size_t kPiece = 64 * KiB;
+
+  static std::shared_ptr<const std::string> text_of(const gateway::Hostnames::Records& records) {
     Json all = Json::array();
-    for (const Exposure& exposure : services.hostnames.all()) {
-      if (exposure.exposed) all.push_back(exposure_json(exposure));
+    for (const auto& [hostname, record] : records) {
+      if (record->exposure.exposed) all.push_back(exposure_json(record->exposure));
     }
-    exchange.reply({{"hostnames", std::move(all)}});
-  }));
+    return std::make_shared<std::string>(to_text({{"hostnames", std::move(all)}}) + '\n');
+  }
+
+  gateway::Hostnames::Snapshot::weak_type of_;
+  std::shared_ptr<const std::string> text_;
+};
+
+void list(const Services& services, const std::shared_ptr<Listing>& listing, const Exchange& exchange) {
+  const auto answer = [=, &services] {
+    exchange.respond(listing->response_for(services.hostnames.snapshot()));
+  };
+  services.on_core([=, &services] {
+    services.hostnames.refresh(exchange.then([=, &services] { services.on_worker(answer); }));
+  });
 }
 
 // The hostname's record, which then says so if its VM has been deleted.
@@ -83,7 +110,7 @@ Result<Wish> read_wish(const Exchange& exchange) {
 }
 
 void grant(const Services& services, const Exchange& exchange, const Wish& wish, const Last& last) {
-  if (!last && services.hostnames.all().size() >= gateway::kMostHostnames)
+  if (!last && services.hostnames.snapshot()->size() >= gateway::kMostHostnames)
     return exchange.refuse(
         fail(Errc::too_large, "a cluster has at most {} hostnames", gateway::kMostHostnames));
   Exposure wanted = wish.exposure;
@@ -92,7 +119,8 @@ void grant(const Services& services, const Exchange& exchange, const Wish& wish,
     wanted.had_old_default = last->had_old_default && !wish.settings.contains("no_effect_statuses");
   }
   wanted.terms = change_terms(wanted.terms, wish.settings).value();
-  const Result<Exposure> next = succeed(last, wanted, wish.accepts_repeats, wall_clock_ns());
+  const Result<Exposure> next =
+      succeed(last, wanted, wish.accepts_repeats, last ? services.hostnames.deleted_for(*last) : Duration{});
   if (!next) return exchange.refuse(next.error());
   wish.only_checks ? exchange.reply(exposure_json(*next)) : store(services, exchange, last, *next);
 }
@@ -136,8 +164,12 @@ void unexpose(const Services& services, const Exchange& exchange) {
 
 void release_hostnames(const Services& services, VmId vm, std::function<void()> done) {
   services.hostnames.refresh([&services, vm, done = std::move(done)](const Result<>&) {
-    std::vector<Exposure> own = services.hostnames.all();
-    std::erase_if(own, [vm](const Exposure& each) { return each.vm_id != vm || each.vm_deleted_ns != 0; });
+    std::vector<Exposure> own;
+    const gateway::Hostnames::Snapshot records = services.hostnames.snapshot();
+    for (const auto& [hostname, record] : *records) {
+      if (record->exposure.vm_id == vm && record->exposure.vm_deleted_ns == 0)
+        own.push_back(record->exposure);
+    }
     if (own.empty()) return done();
     const auto count = [done, left = std::make_shared<size_t>(own.size())](const Result<>&) {
       if (--*left == 0) done();
@@ -147,7 +179,11 @@ void release_hostnames(const Services& services, VmId vm, std::function<void()> 
 }
 
 void add_hostname_routes(Router& router, const Services& services) {
-  router.add({"GET", "/v1/hostnames", on_core(services, list), {}, Access::viewers});
+  router.add({"GET",
+              "/v1/hostnames",
+              std::bind_front(list, std::cref(services), std::make_shared<Listing>()),
+              {},
+              Access::viewers});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/expose",
               .handler = on_core(services, expose),

@@ -75,6 +75,8 @@ void submit(const Services& services, const Exchange& exchange) {
   const Result<uint64_t> number = parse_number(names.number, "a request's number");
   if (!number) return exchange.refuse(number.error());
   if (*number == 0) return exchange.refuse(fail(Errc::invalid, "requests are numbered from 1"));
+  if (!limits::valid_name(names.client))
+    return exchange.refuse(fail(Errc::invalid, "a client's name is {}", limits::kNameRule));
 
   http_guest::Request request{.body = exchange.request().body};
   request.method = exchange.parameter("method").value_or(request.method);
@@ -129,6 +131,7 @@ void give_numbering(const Services& services, const Exchange& exchange, const st
     Json identity = identity_json(exchange, numbering->vm);
     identity["floor"] = numbering->floor.value_or(0);
     identity["last_number"] = numbering->last_number.value_or(0);
+    identity["name_reused"] = numbering->name_reused;
     exchange.reply(identity);
   };
   services.node.submit(std::move(question), reply, exchange.request().caller_has_left);

@@ -30,7 +30,7 @@ Result<PathNames> read_names(const std::vector<std::string>& segments, const std
     } else if (segment == "{host}" && path[i] == "-") {
       names.host = self;
     } else if (segment.front() == '{') {
-      if (!limits::valid_name(path[i]) && !(segment == "{client}" && senders::is_vm(path[i]))) {
+      if (!limits::valid_name(path[i]) && !(segment == "{client}" && senders::is_keels_client(path[i]))) {
         return fail(Errc::invalid, "the {} name must be {}", segment.substr(1, segment.size() - 2),
                     limits::kNameRule);
       }

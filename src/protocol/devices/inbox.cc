@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inbox_tables.h"
+#include "protocol/devices/lineage.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
@@ -80,7 +81,7 @@ Inbox::Wait Inbox::wait_of(const Submission& submission) const {
     KeyTable& keys = tables_->keys();
     if (const Idempotency* open = keys.find_open(submission.idempotency->key)) {
       awaits_key = KeyTable::is_repeat(*open, *submission.idempotency);
-    } else if (!keys.find(submission.idempotency->key) && keys.room() != KeyTable::Room::free) {
+    } else if (!keys.find(*submission.idempotency) && keys.room() != KeyTable::Room::free) {
       keys.drop_expired();
       awaits_key = keys.room() == KeyTable::Room::held_by_open_keys;
     }
@@ -148,7 +149,7 @@ std::optional<std::string> Inbox::reply_to(const RequestKey& key) const {
 bool Inbox::knows(const Submission& submission) const {
   if (knows(key_of(submission))) return true;
   const std::optional<Idempotency>& keyed = submission.idempotency;
-  return keyed && (tables_->keys().find_open(keyed->key) != nullptr || tables_->keys().find(keyed->key));
+  return keyed && (tables_->keys().find_open(keyed->key) != nullptr || tables_->keys().find(*keyed));
 }
 
 bool Inbox::is_past(const RequestKey& key) const {
@@ -233,6 +234,22 @@ bool Inbox::has_other_tag(const RequestKey& key, const std::string& tag) const {
   const uint64_t first = open_.contains(key) ? inbox_notes::tag_of(journal_.state(), key)
                                              : find_answered(key).value_or(Clients::Likeness{}).tag;
   return first != 0 && first != inbox_notes::hash_of_tag(tag);
+}
+
+// A copy knows its original's requests up to the export, and its own senders then use the next numbers again.
+// So a copy tags its own requests with its id, and no request for the original can pass for one of them.
+Result<> Inbox::address(Submission& submission, VmId own) const {
+  const DeviceState& state = journal_.state();
+  const bool for_another = submission.vm_id && submission.vm_id != own;
+  if (submission.tag.empty() && !senders::is_keels(submission.owner) && state.import.parts > 0 &&
+      (for_another || !knows(submission)))
+    submission.tag = kBeforeOwner + to_hex((for_another ? submission.vm_id : own).value);
+  if (!for_another || state.import.open) return {};
+  if (lineage::may_come_from(state, submission.vm_id) && knows(submission) &&
+      !has_other_tag(key_of(submission), submission.tag))
+    return {};
+  return fail(Errc::not_found, reason::kOtherVm, "{} is now another VM, with id {}", submission.vm,
+              to_hex(own.value));
 }
 
 std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::string> done,
@@ -384,8 +401,10 @@ std::optional<Result<std::string>> Inbox::verdict(const Idempotency& idempotency
   if (const Result<> valid = KeyTable::check(idempotency); !valid) return pass_on(valid);
   if (const Idempotency* open = tables_->keys().find_open(idempotency.key)) {
     KEEL_ASSERT(!KeyTable::is_repeat(*open, idempotency));  // A repeat waits outside.
-  } else if (std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency.key); !kept) {
-    return std::nullopt;
+  } else if (std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency); !kept) {
+    if (!tables_->keys().may_have_forgotten(idempotency)) return std::nullopt;
+    return fail(Errc::unavailable,
+                "the request was held for so long that its key may have expired meanwhile");
   } else if (KeyTable::is_repeat(kept->first, idempotency)) {
     return as_answer(std::move(kept->reply));
   }
@@ -526,10 +545,7 @@ void Inbox::abandon_open() {
 std::vector<uint64_t> Inbox::tickets_of(const RequestFilter& filter) const {
   std::vector<uint64_t> tickets;
   for (const auto& [key, request] : open_) {
-    const std::string client = name_in(key.client);
-    if (filter.client.value_or(client) == client && filter.number.value_or(key.number) == key.number &&
-        filter.owner.value_or(request.owner) == request.owner)
-      tickets.push_back(request.ticket);
+    if (filter.matches(name_in(key.client), key.number, request.owner)) tickets.push_back(request.ticket);
   }
   return tickets;
 }
@@ -539,7 +555,12 @@ size_t Inbox::abandon(const std::vector<uint64_t>& tickets) {
   const size_t before = open_.size();
   std::vector<uint64_t> with_guest;
   for (const uint64_t ticket : tickets) {
-    is_open(ticket) ? with_guest.push_back(ticket) : take(ticket);
+    if (is_open(ticket)) {
+      with_guest.push_back(ticket);
+    } else {
+      tables_->keys().withdraw(ticket);  // It has not run, so its key is free.
+      take(ticket);
+    }
     if (is_open(ticket)) replied(ticket, std::nullopt);
   }
   inbox_notes::add_ended_tickets(journal_, with_guest);
@@ -621,12 +642,24 @@ void Inbox::prepare_change(const std::string& client) const {
   for (const std::string& entry : entries_of(client)) paged->prepare_to_file(entry);
 }
 
+Result<> Inbox::check_room_for_floors(size_t count) const {
+  if (inbox_notes::count_forgotten(journal_.state()) + count <= limits::kForgottenClients) return {};
+  return fail(Errc::too_large, "a VM keeps the floors of at most {} forgotten clients",
+              limits::kForgottenClients);
+}
+
 Result<> Inbox::assign_client(const std::string& client, const std::string& owner) {
   if (client == kCommonClient) return fail(Errc::invalid, "every owner has the name {} already", client);
-  if (senders::is_vm(client)) return fail(Errc::invalid, "only its own VM can have the name {}", client);
+  if (senders::is_keels_client(client))
+    return fail(Errc::invalid, "only its own VM or gateway can have the name {}", client);
   const Clients::Client* known = clients().find(client);
   if (known != nullptr && known->owner == owner) return {};
+  // A name that is not there may have been retired, and have left its floor with any owner.
+  const Floor retired = known == nullptr ? clients().highest_inherited() : Floor();
+  const bool needs_floor = retired > floor_of(client, owner);
+  if (const Result<> room = check_room_for_floors(needs_floor ? 1 : 0); !room) return room;
   return check_at_rest(client).map([&] {
+    if (needs_floor) inbox_notes::raise_forgotten_floor(journal_, client, retired);
     waiting_clients_.end_sessions_of(client);
     if (known != nullptr) inbox_notes::set_reassigned(journal_, client, true);
     claim(client, owner);
@@ -640,10 +673,7 @@ Result<> Inbox::remove_client(const std::string& client) {
     if (auto at_rest = check_at_rest(entry); !at_rest) return at_rest;
   }
   if (entries.empty()) return fail(Errc::not_found, "the VM has no client named {}", client);
-  if (inbox_notes::count_forgotten(journal_.state()) + entries.size() > limits::kForgottenClients) {
-    return fail(Errc::too_large, "a VM keeps the floors of at most {} forgotten clients",
-                limits::kForgottenClients);
-  }
+  if (const Result<> room = check_room_for_floors(entries.size()); !room) return room;
   inbox_notes::set_reassigned(journal_, client, false);
   for (const std::string& entry : entries) {
     waiting_clients_.end_sessions_of(entry);

@@ -49,6 +49,8 @@ class Inbox {
   void recall_owners();
   void tick(Time now);
 
+  // Before `submit`. It fails for a request that is for another VM, and may give the submission a tag.
+  Result<> address(Submission& submission, VmId own) const;
   // Gives the request for the guest, if it is new. `closed` says why the VM takes none now.
   std::optional<GuestRequest> submit(Submission submission, Callback<std::string> done,
                                      const std::string& closed);
@@ -150,6 +152,7 @@ class Inbox {
   void unload(const Open& request);
   void claim(const std::string& client, const std::string& owner);
   size_t open_requests_of(const std::string& client) const;
+  Result<> check_room_for_floors(size_t count) const;
   Result<> check_at_rest(const std::string& client) const;
   static void wait(Open& request, Waiter waiter);
   void answer(Callback<std::string> done, Result<std::string> result);

@@ -409,6 +409,19 @@ TEST_P(ShortLivedNames, DoNotRetireOneThatHasHadAnotherOwner) {
 
 TEST_P(ShortLivedNames, GoOnWorkingWithACertificateEach) {
   run_jobs([](uint64_t index) { return "client:" + job(index); });
+  if (!GetParam()) return;  // Below the seventh level, Keel has no senders of its own.
+  EXPECT_TRUE(ask("host:h1", "gateway:1-0", 1).starts_with("run"));
+  EXPECT_TRUE(ask("vm:teller", "vm:1-0", 1).starts_with("run"));
+}
+
+TEST_P(ShortLivedNames, KeepTheirNumbersIfTheyAreAssignedOnceRetired) {
+  const uint64_t number = kStart + jobs / 5;
+  ask(kWest, "desk", number);
+  run_jobs([](uint64_t) { return kWest; });
+  ASSERT_TRUE(assign("desk", kEast));
+  reload();
+  EXPECT_EQ(ask(kEast, "desk", number), "too_old");
+  EXPECT_TRUE(ask(kEast, "desk", kStart + jobs).starts_with("run"));
 }
 
 TEST_P(ShortLivedNames, AreNotRetiredWithARequestOpen) {

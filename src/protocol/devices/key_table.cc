@@ -9,35 +9,9 @@
 namespace keel {
 namespace {
 
-struct ClockNote {
-  Duration reading{};
-};
-
-}  // namespace
-
-KEEL_FIELDS(ClockNote, (1, reading));
-
-namespace {
-
-// Begins a key's value. The fingerprint, the binding and the reply follow.
-struct Head {
-  Duration expiry{};
-  uint32_t fingerprint_size = 0;
-  uint16_t has_reply = 0;
-  uint16_t binding_size = 0;  // 0.5.0 wrote zeros here.
-};
-
 constexpr size_t kLongestKey = 1 * KiB;
 constexpr size_t kLongestFingerprint = 64;
 constexpr Duration kLongestLifetime = 24h * 3660;
-constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 4 * kPageSize;
-static_assert(kLongestKey + sizeof(Head) + kLongestFingerprint + KeyBinding::kLongestEncoding <=
-              2 * kPageSize);
-static_assert(kHeldByOpenKey <= Table::kLongestValue);
-
-// A failover sets the clock back by up to this much, which only keeps keys for longer.
-constexpr Duration kUnrecordedWhenBusy = 1s;
-constexpr Duration kUnrecordedWhenIdle = 1min;
 
 bool frees_key(const Idempotency& idempotency, std::string_view reply) {
   if (http_guest::is_by_keel(reply)) return http_guest::says_not_run(reply);
@@ -49,11 +23,12 @@ bool frees_key(const Idempotency& idempotency, std::string_view reply) {
 
 KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw,
                    std::function<Time()> now)
-    : journal_(journal),
-      now_(std::move(now)),
-      table_(Table::Name::keys, journal, pages, std::move(draw)),
-      recorded_clock_(read_note<ClockNote>(journal.state(), extension::kKeyClock).reading),
-      clock_began_(now_() - recorded_clock_) {
+    : journal_(journal), now_(std::move(now)), table_(Table::Name::keys, journal, pages, std::move(draw)) {
+  static_assert(kLongestKey + sizeof(Head) + kLongestFingerprint + KeyBinding::kLongestEncoding +
+                        limits::kWholeMessage + 2 * kPageSize <=
+                    kHeldByOpenKey &&
+                kHeldByOpenKey <= Table::kLongestValue);
+  recall_clock();
   for (const std::string& ticket : note_keys(journal.state(), extension::kOpenKey)) {
     auto idempotency = read_note<Idempotency>(journal.state(), extension::kOpenKey, ticket);
     if (check(idempotency)) admit(start_of<uint64_t>(ticket), std::move(idempotency));
@@ -76,15 +51,20 @@ bool KeyTable::is_repeat(const Idempotency& first, const Idempotency& later) {
 }
 
 const Idempotency* KeyTable::find_open(const std::string& key) const {
-  const auto ticket = tickets_.find(key);
-  return ticket == tickets_.end() ? nullptr : &open_.at(ticket->second);
+  const auto ticket = ticket_of(key);
+  return ticket ? &open_.at(*ticket) : nullptr;
 }
 
-std::optional<KeyTable::Kept> KeyTable::find(const std::string& key) {
-  const std::optional<Table::Entry> entry = table_.find(key);
+std::optional<uint64_t> KeyTable::ticket_of(const std::string& key) const {
+  const auto ticket = tickets_.find(key);
+  return ticket == tickets_.end() ? std::nullopt : std::optional(ticket->second);
+}
+
+std::optional<KeyTable::Kept> KeyTable::find(const Idempotency& request) {
+  const std::optional<Table::Entry> entry = table_.find(request.key);
   if (!entry || entry->value_size < sizeof(Head)) return std::nullopt;
   const auto head = start_of<Head>(entry->value());
-  if (head.expiry < clock()) return std::nullopt;
+  if (head.expiry < clock() - request.held_for) return std::nullopt;
   std::string_view rest = entry->value().substr(sizeof head);
   Kept kept;
   kept.first.fingerprint = rest.substr(0, head.fingerprint_size);
@@ -97,6 +77,10 @@ std::optional<KeyTable::Kept> KeyTable::find(const std::string& key) {
 KeyTable::Room KeyTable::room() const {
   if (table_.room() < Table::kBytesForOpenKeys) return Room::full;
   return table_.room() < (open_.size() + 1) * kHeldByOpenKey ? Room::held_by_open_keys : Room::free;
+}
+
+bool KeyTable::may_have_forgotten(const Idempotency& request) const {
+  return forgotten_until_ > std::max(clock() - request.held_for, Duration{});
 }
 
 void KeyTable::admit(uint64_t ticket, Idempotency idempotency) {
@@ -132,32 +116,6 @@ void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply)
   }
   journal_.record(device::Extension{extension::kOpenKey, std::string(bytes_of(ticket))});
   withdraw(ticket);
-}
-
-// A key with a short lifetime keeps its room until those before it have expired.
-void KeyTable::drop_expired() {
-  if (table_.empty() || clock() <= first_expiry_) return;
-  const auto take = [this, now = clock()](const Table::Entry& entry) {
-    first_expiry_ = start_of<Head>(entry.value()).expiry;
-    if (first_expiry_ < now) table_.drop_through(entry);
-    return first_expiry_ < now;
-  };
-  table_.walk(
-      table_.begin(), sizeof(Head), [](const Table::Entry&) {}, take);
-}
-
-void KeyTable::keep_up() {
-  if (table_.empty()) return;
-  if (table_.is_far_behind()) table_.catch_up();
-  drop_expired();
-  if (table_.empty() || clock() - recorded_clock_ > kUnrecordedWhenIdle) journal_.touch();
-}
-
-void KeyTable::record() {
-  table_.record();
-  if (table_.empty() || clock() - recorded_clock_ <= kUnrecordedWhenBusy) return;
-  recorded_clock_ = clock();
-  journal_.record(as_note(extension::kKeyClock, "", ClockNote{recorded_clock_}));
 }
 
 }  // namespace keel

@@ -3,12 +3,16 @@
 // Keys age by a clock that counts only while the VM has a primary, and that a successor takes up from its
 // last committed reading. It is never ahead of real time, so no jump of a host's date can end a key early.
 //
+// A request is judged as of when the first host got it, since hosts may hold it while its key expires. So
+// keys stay for a while after that, and a request that is older still is refused.
+//
 // Nobody knows how large a reply will be. So each open key holds room for the largest, and a reply always
 // fits.
 // The table is larger than the VM's room for keys, so that many can be open even when that is almost full.
 #pragma once
 
 #include "protocol/devices/table.h"
+#include "protocol/limits.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
@@ -27,10 +31,12 @@ class KeyTable {
   static bool is_repeat(const Idempotency& first, const Idempotency& later);
 
   const Idempotency* find_open(const std::string& key) const;
+  std::optional<uint64_t> ticket_of(const std::string& key) const;  // While it is open.
   // These two may miss.
-  std::optional<Kept> find(const std::string& key);
+  std::optional<Kept> find(const Idempotency& request);
   void drop_expired();
   Room room() const;  // For one more key, which has just been looked for.
+  bool may_have_forgotten(const Idempotency& request) const;  // Its key, while hosts held it.
 
   // Requests with other tickets are ignored.
   void admit(uint64_t ticket, Idempotency idempotency);
@@ -43,17 +49,49 @@ class KeyTable {
   void record();   // Before each checkpoint.
 
  private:
+  // Begins a key's value. The fingerprint, the binding and the reply follow.
+  struct Head {
+    Duration expiry{};
+    uint32_t fingerprint_size = 0;
+    uint16_t has_reply = 0;
+    uint16_t binding_size = 0;  // 0.5.0 wrote zeros here.
+  };
+  // Keys with long lifetimes hold up the dropping of later ones. This shows when it pays to move them.
+  struct Survey {
+    uint64_t position = 0;                       // It has counted the entries before this.
+    Duration until{};                            // And of those, the ones that expire before this.
+    std::map<Duration, int64_t> expiring_bytes;  // By the second.
+    int64_t expired_bytes = 0;
+
+    void count(const Table::Entry& entry, int sign);
+  };
+
+  static constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 4 * kPageSize;
+
   Duration clock() const { return now_() - clock_began_; }
+
+  // key_table_upkeep.cc
+  void recall_clock();
+  bool has_spare_room(size_t bytes) const;
+  Duration cutoff() const;  // Keys that expired before this may be dropped.
+  void drop(const Table::Entry& entry);
+  void survey();
+  void move_live_keys();
 
   Journal& journal_;
   std::function<Time()> now_;
   Table table_;
-  Duration recorded_clock_;
+  Duration recorded_clock_{};
   Time clock_began_;
+  Duration forgotten_until_{};  // Every key that has been dropped had expired by then.
+  bool must_record_clock_ = false;
   std::map<uint64_t, Idempotency> open_;  // By ticket.
   boost::unordered_flat_map<std::string, uint64_t> tickets_;
   uint64_t closings_ = 0;
   Duration first_expiry_{};  // The oldest key does not expire before this.
+  Survey survey_;
+  uint64_t moving_until_ = 0;  // The position before which live keys are being moved to the end.
+  size_t moved_bytes_ = 0;     // In this checkpoint.
 };
 
 }  // namespace keel

@@ -147,6 +147,41 @@ TEST_F(Keys, AFullRoomRefusesNewOnesAndForgetsNone) {
   EXPECT_EQ(runs, before);
 }
 
+TEST_F(Keys, AHeldRequestIsJudgedAsOfItsArrival) {
+  const auto held = [&](const std::string& key, Duration span) {
+    Submission submission = keyed(key);
+    submission.count_wait(span);
+    return submit(submission);
+  };
+  pay("a");
+  pass(24h + 10s);
+  EXPECT_EQ(outcome(held("a", 11s)), "run 1");
+  EXPECT_EQ(outcome(held("b", 11s)), "run 2");
+  pass(1h);
+  reload();
+  const Slot late = held("a", 2h);
+  commit();
+  EXPECT_EQ(late->value().error().code, Errc::unavailable);
+  EXPECT_EQ(outcome(held("c", 2min)), "run 3");
+}
+
+TEST_F(Keys, ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast) {
+  constexpr int kRounds = 600;
+  for (int round = 0; round < kRounds; ++round) {
+    after_reply.assign(round, '.');
+    ASSERT_EQ(pay(fmt::format("lasting {}", round)), fmt::format("run {}{}", 2 * round + 1, after_reply));
+    after_reply.assign(100 * KiB, '.');
+    Submission brief = keyed(fmt::format("brief {}", round));
+    brief.idempotency->lifetime = 1s;
+    ASSERT_TRUE(outcome(submit(brief)).starts_with("run")) << round;
+    pass(1s);
+    if (round % 7 == 0) crash();
+  }
+  for (int round = 0; round < kRounds; ++round)
+    ASSERT_EQ(pay(fmt::format("lasting {}", round)),
+              fmt::format("run {}{}", 2 * round + 1, std::string(round, '.')));
+}
+
 TEST_F(Keys, EveryOpenOneHasRoomForTheLargestReply) {
   size_t open = 0;
   while (submit(keyed(std::to_string(open))) != nullptr) ++open;

@@ -67,6 +67,13 @@ bool is_only_heir(const DeviceState& state) {
          });
 }
 
+bool may_come_from(const DeviceState& state, VmId vm) {
+  const auto has = [&](VmId id) {
+    return state.extensions.contains({extension::kAncestor, to_hex(id.value)});
+  };
+  return has(vm) || has({}) || (state.import.parts > 0 && !has_ancestors(state));
+}
+
 void add_original(DeviceState& state, VmId original) {
   // Releases before 0.4.0 recorded no ancestors.
   if (state.import.parts > 0 && !has_ancestors(state)) state.apply(extension_of({}));

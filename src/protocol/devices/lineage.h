@@ -17,6 +17,8 @@ Ancestors of_original(const DeviceState& state);
 // Of a copy that has been allowed to run: every VM that it came from is fenced, and had no other copy.
 bool is_only_heir(const DeviceState& state);
 
+bool may_come_from(const DeviceState& state, VmId vm);  // By any number of imports.
+
 // For the state of an export that becomes a copy's, before it has `original` as its origin.
 void add_original(DeviceState& state, VmId original);
 // `accepted_until` has the guest's number for the last swap that it may repeat, by outlet.

@@ -278,9 +278,15 @@ std::vector<std::string> PagedClients::names_beginning(const std::string& prefix
   return {names.begin(), names.end()};
 }
 
+std::string PagedClients::group_of(const std::string& owner) {
+  return std::string(owner.starts_with(senders::kVm) ? senders::kVm : "");
+}
+
 Floor PagedClients::inherited_by(const std::string& owner) const {
+  if (owner.starts_with(senders::kGateway)) return {};  // Its names are never retired.
   const DeviceState& state = journal_.state();
-  return std::max(inbox_notes::inherited_floor(state, owner), inbox_notes::inherited_floor(state, ""));
+  return std::max(inbox_notes::inherited_floor(state, owner),
+                  inbox_notes::inherited_floor(state, group_of(owner)));
 }
 
 Floor PagedClients::highest_inherited() const {

@@ -4,6 +4,7 @@
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/paged_clients.h"
 #include "protocol/limits.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -158,7 +159,8 @@ bool PagedClients::take_census(Census& census) {
   const auto take = [&](const Table::Entry& entry) {
     if (is_latest && !share_in(entry)) {
       const auto [client, former, void_before, forgotten] = parse_name(entry);
-      if (client.replies == 0 && !client.owner.empty() && void_before <= replies_.begin())
+      const bool may_retire = !client.owner.empty() && !client.owner.starts_with(senders::kGateway);
+      if (may_retire && client.replies == 0 && void_before <= replies_.begin())
         census.idle[client.owner].push_back({client.floor, entry.position, names_.hash(entry.key())});
     }
     census.position = entry.next;
@@ -167,20 +169,19 @@ bool PagedClients::take_census(Census& census) {
   return names_.walk(census.position, Table::kLongestValue, prepare, take);
 }
 
-// The names that stand under the empty owner leave their floor to all.
+// The names that stand under a group leave their floor to all its owners.
 PagedClients::IdleByOwner PagedClients::choose_to_retire(IdleByOwner idle, size_t count) {
   // The owners with the most pay, so that no owner's names can push out another's few.
   std::vector<std::pair<size_t, std::string>> largest;
   for (const auto& [owner, names] : idle) {
     if (names.size() >= kManyNames) largest.emplace_back(names.size(), owner);
   }
-  std::ranges::sort(largest, std::greater());
   if (largest.empty()) {
-    std::vector<Idle> all;
-    for (const auto& [owner, names] : idle) all.insert(all.end(), names.begin(), names.end());
-    largest.emplace_back(all.size(), "");
-    idle[""] = std::move(all);
+    for (const auto& [owner, names] : std::exchange(idle, {}))
+      std::ranges::copy(names, std::back_inserter(idle[group_of(owner)]));
+    for (const auto& [group, names] : idle) largest.emplace_back(names.size(), group);
   }
+  std::ranges::sort(largest, std::greater());
   IdleByOwner chosen;
   size_t so_far = 0;
   for (const auto& [size, owner] : largest) {

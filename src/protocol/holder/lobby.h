@@ -15,10 +15,14 @@ class Lobby {
     std::function<void(const Error&)> refuse;
     size_t bytes = 0;
     Inbox::Wait wait = Inbox::Wait::pages;
+    std::function<bool()> has_left = [] { return false; };  // Its caller. It is then dropped.
+    std::shared_ptr<const Submission> keyed;                // If it is a request with a key.
   };
 
   void add(Call call);
   void attempt_all();  // In the order in which they came.
+  std::vector<std::shared_ptr<const Submission>> keyed() const;
+  void refuse_keyed(const std::function<bool(const Submission&)>& is_chosen, const Error& error);
   bool empty() const { return calls_.empty(); }
 
  private:

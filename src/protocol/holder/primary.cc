@@ -4,6 +4,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "protocol/calls/calls.h"
+#include "protocol/devices/caller_fence.h"
 #include "protocol/devices/console.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
@@ -17,6 +18,7 @@
 #include "protocol/program/secrets.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -197,7 +199,8 @@ std::string Primary::why_closed() const {
   return group_.record().goal.run ? "" : "the VM is stopped";
 }
 
-void Primary::submit(Submission submission, Callback<std::string> done) {
+void Primary::submit(Submission submission, Callback<std::string> done,
+                     std::function<bool()> caller_has_left) {
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
@@ -210,9 +213,14 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
   if (wait == Inbox::Wait::nothing) return;
   const size_t bytes = submission.body.size();
   const auto refuse = [done](const Error& error) { done(tl::unexpected(error)); };
-  lobby_.add(
-      {[this, submission = std::move(submission), done]() mutable { return try_submit(submission, done); },
-       refuse, bytes, wait});
+  const auto waiting = std::make_shared<Submission>(std::move(submission));
+  auto attempt = [this, waiting, done, since = context_.now()]() mutable {
+    const Time now = context_.now();
+    waiting->count_wait(now - std::exchange(since, now));
+    return try_submit(*waiting, done);
+  };
+  lobby_.add({std::move(attempt), refuse, bytes, wait, std::move(caller_has_left),
+              waiting->idempotency ? waiting : nullptr});
   read_tables();
 }
 
@@ -246,28 +254,29 @@ void Primary::after_reading(std::function<void()> reads, Callback<T> done,
 }
 
 void Primary::admit(Submission submission, Callback<std::string> done) {
+  const bool name_reused =
+      group_.record().name_reused || inbox_notes::is_name_reused(journal_.state(), local_.meta().vm);
+  const bool is_fenced = is_from_replaced_caller(journal_, submission, context_.directory);
   if (submission.is_question) {
     auto answer = inbox_.numbering(submission).map([&](Numbering numbering) {
       numbering.vm = local_.meta().vm;
+      numbering.name_reused = name_reused;
       return encode_numbering(numbering);
     });
+    // A VM may rely on the fence that its question has raised.
+    if (senders::is_vm(submission.owner))
+      return commit_change({}, [done = std::move(done), answer](const Result<>&) { done(answer); });
     // Numbers that are not committed yet only make the sender begin higher, so it need not wait for those.
     return answer && leased() ? done(std::move(answer))
                               : after_commit([done = std::move(done), answer] { done(answer); });
   }
-  const bool name_reused =
-      group_.record().name_reused || inbox_notes::is_name_reused(journal_.state(), local_.meta().vm);
-  if (const Result<> named = check_names_its_vm(submission, name_reused); !named)
-    return after_commit([done = std::move(done), named] { done(pass_on(named)); });
-  // A copy knows its original's requests up to the export, once its import has ended.
-  const bool for_another = submission.vm_id && submission.vm_id != local_.meta().vm;
-  if (for_another && !journal_.state().import.open && !inbox_.knows(submission)) {
-    const auto refusal = fail(Errc::not_found, reason::kOtherVm, "{} is now another VM, with id {}",
-                              submission.vm, to_hex(local_.meta().vm.value));
-    return after_commit([done = std::move(done), refusal] { done(refusal); });
-  }
+  const Result<> addressed = check_names_its_vm(submission, name_reused).and_then([&] {
+    return inbox_.address(submission, local_.meta().vm);
+  });
+  if (!addressed) return after_commit([done = std::move(done), addressed] { done(pass_on(addressed)); });
   const std::string owner = submission.client == kCommonClient ? submission.owner : "";
-  auto request = inbox_.submit(std::move(submission), std::move(done), why_closed());
+  auto request = inbox_.submit(std::move(submission), std::move(done),
+                               is_fenced ? "a later generation of the caller has taken over" : why_closed());
   if (!request) return;
   activity_.admit(request->ticket, request->client, request->number, owner, context_.now());
   offer(std::move(*request));
@@ -322,10 +331,21 @@ void Primary::forget_client(const std::string& client, Callback<> done) {
   });
 }
 
+std::vector<OpenRequest> Primary::unadmitted_requests() const {
+  std::vector<OpenRequest> list;
+  for (const auto& each : lobby_.keyed()) {
+    if (!inbox_.tables().keys().ticket_of(each->idempotency->key))
+      list.push_back({each->client, each->number, each->owner, false, each->idempotency->held_for});
+  }
+  return list;
+}
+
 void Primary::list_requests(Callback<std::vector<OpenRequest>> done) {
   const auto reads = [this] { inbox_.recall_owners(); };
   after_reading(reads, std::move(done), [this](Callback<std::vector<OpenRequest>> answer) {
-    after_commit([answer = std::move(answer), list = inbox_.list_open()] { answer(list); });
+    std::vector<OpenRequest> list = inbox_.list_open();
+    std::ranges::move(unadmitted_requests(), std::back_inserter(list));
+    after_commit([answer = std::move(answer), list = std::move(list)] { answer(list); });
   });
 }
 
@@ -334,8 +354,23 @@ void Primary::abandon_requests(const RequestFilter& filter, Callback<size_t> don
   const auto reads = [this] { inbox_.recall_owners(); };
   after_reading(reads, std::move(done), [this, filter](Callback<size_t> answer) {
     std::vector<uint64_t> tickets = inbox_.tickets_of(filter);
-    if (tickets.empty()) return after_commit([answer = std::move(answer)] { answer(0); });
-    abandonments_.push_back({std::move(tickets), std::move(answer)});
+    const auto matches = [&](const auto& each) {
+      return filter.matches(each.client, each.number, each.owner);
+    };
+    const size_t unadmitted = std::ranges::count_if(unadmitted_requests(), matches);
+    // A repeat that waits for one of the requests would run in its place.
+    lobby_.refuse_keyed(
+        [&](const Submission& each) {
+          const auto first = inbox_.tables().keys().ticket_of(each.idempotency->key);
+          return first ? std::ranges::count(tickets, *first) > 0 : matches(each);
+        },
+        {Errc::abandoned, "an operator ended this request"});
+    if (tickets.empty())
+      return after_commit([answer = std::move(answer), unadmitted] { answer(unadmitted); });
+    abandonments_.push_back(
+        {std::move(tickets), [answer = std::move(answer), unadmitted](const Result<size_t>& ended) {
+           answer(ended.map([&](size_t count) { return count + unadmitted; }));
+         }});
   });
   wake();
 }

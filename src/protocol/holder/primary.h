@@ -46,7 +46,7 @@ class Primary {
   bool cannot_run() const;
   bool leased() const { return context_.now() < group_.lease_deadline(); }
 
-  void submit(Submission submission, Callback<std::string> done);
+  void submit(Submission submission, Callback<std::string> done, std::function<bool()> caller_has_left);
   void trace(const Submission& submission, Callback<Fate> done);
   void read_console(const ConsoleQuery& query, Callback<ConsoleText> done);
   ConsoleEnd console_end() const;
@@ -141,6 +141,8 @@ class Primary {
   void commit_change(Result<> result, Callback<> done);
   Inbox::Wait try_submit(Submission& submission,
                          Callback<std::string>& done);  // Takes both, unless it waits.
+  // Requests whose keys find no room to open. They are in the lobby, but to an operator they are queued.
+  std::vector<OpenRequest> unadmitted_requests() const;
   void admit(Submission submission, Callback<std::string> done);
   // Runs `action` once the inbox has the pages for `reads`.
   template <class T>

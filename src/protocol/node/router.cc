@@ -28,7 +28,7 @@ bool is_final(Errc code) {
 
 Result<> check(const Submission& submission) {
   if (!limits::valid_name(submission.vm)) return fail(Errc::invalid, "a VM's name is {}", limits::kNameRule);
-  if (!limits::valid_name(submission.client) && !senders::is_vm(submission.owner))
+  if (!limits::valid_name(submission.client) && !senders::is_keels(submission.owner))
     return fail(Errc::invalid, "a client's name is {}", limits::kNameRule);
   const size_t most =
       submission.body.starts_with(http_guest::kWholeMark) ? limits::kWholeMessage : limits::kRequest;
@@ -173,11 +173,18 @@ void Router::give(uint64_t id, Call& call, Primary& primary, const VmRecord* rec
   call.sent_to = generation;
   if (!begin_try(id, call)) return;
   if (record != nullptr) call.tried_on = record->id;
-  primary.submit(call.submission, [this, id](Result<std::string> reply) {
+  const auto answered = [this, id](Result<std::string> reply) {
     finish(id, std::move(reply).map([&](std::string&& text) {
       return Answer{std::move(text), context_.self()};
     }));
-  });
+  };
+  primary.submit(next_try(call), answered, [this, id] { return !calls_.contains(id); });
+}
+
+Submission Router::next_try(const Call& call) const {
+  Submission submission = call.submission;
+  submission.count_wait(context_.now() - call.began);
+  return submission;
 }
 
 // A repeat would do no harm, but nobody would hear its answer.
@@ -214,7 +221,7 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
   call.missing = false;
-  Submit submit{id, call.submission, record.generation};
+  Submit submit{id, next_try(call), record.generation};
   // It may arrive so late that another VM has the name.
   submit.submission.id_is_the_hosts = !call.submission.vm_id;
   if (!call.submission.vm_id) submit.submission.vm_id = record.id;

@@ -66,6 +66,7 @@ class Router {
   bool waits_for_same_call(uint64_t id, const Call& call, const VmRecord& record);
   void give(uint64_t id, Call& call, Primary& primary, const VmRecord* record);
   bool begin_try(uint64_t id, Call& call);  // False if it has ended the call instead.
+  Submission next_try(const Call& call) const;
   void decline(uint64_t id, const VmRecord& record);
   void end_with_its_vm(uint64_t id);
   void look_for(const std::string& name, Waiting& waiting);

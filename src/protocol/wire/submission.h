@@ -51,6 +51,10 @@ struct Submission {
   bool is_question = false;
   bool id_is_the_hosts = false;            // The client gave no `vm_id`, and the first host has filled it in.
   std::optional<Idempotency> idempotency;  // Only from the seventh level.
+
+  void count_wait(Duration wait) {
+    if (idempotency) idempotency->held_for += wait;
+  }
 };
 
 // What a sender must know to number a new request. Its own clock may be behind an earlier sender's.
@@ -58,6 +62,7 @@ struct Numbering {
   VmId vm;
   std::optional<uint64_t> floor;
   std::optional<uint64_t> last_number;  // The highest that the VM knows of under the name.
+  bool name_reused = false;  // An earlier VM may have had this one's name, and run any of its numbers.
 };
 
 std::string encode_numbering(const Numbering& numbering);
@@ -97,6 +102,11 @@ struct RequestFilter {
   std::optional<std::string> client;
   std::optional<uint64_t> number;
   std::optional<std::string> owner;
+
+  bool matches(const std::string& its_client, uint64_t its_number, const std::string& its_owner) const {
+    return (!client || client == its_client) && (!number || number == its_number) &&
+           (!owner || owner == its_owner);
+  }
 };
 
 struct ClientStatus {

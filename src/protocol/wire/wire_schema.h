@@ -62,7 +62,7 @@ KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
             (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
             (294, idempotency));
-KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number));
+KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number), (480, name_reused));
 KEEL_FIELDS(CallId, (1, generation), (2, number));
 KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after));
 KEEL_FIELDS(ClockReading, (1, clock), (2, time));
