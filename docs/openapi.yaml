@@ -253,9 +253,10 @@ paths:
       summary: Delete a VM and its replicas
       description: >-
         With `id`, only the VM with that id. Even if it finds none, no create of the name that is under way lands
-        afterwards.
+        afterwards. Without `accept_loss`, it is refused if a swap or a call is unanswered, owed or in doubt.
       parameters:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: accept_loss, in: query, schema: {type: boolean}}
         - {name: labels, in: query, description: Only if this JSON object has exactly the VM's labels, schema: {type: string}}
       responses: &recorded
         "200": {$ref: "#/components/responses/Recorded"}
@@ -398,7 +399,7 @@ paths:
                       type: object
                       properties:
                         id: {type: integer}
-                        program: {enum: [ended, present]}
+                        program: {enum: [ended, read, present], description: "`read`: a program that has ended was given the outcome"}
                         outlet: {type: string}
                         number: {type: [integer, "null"], description: The program's own}
                         outcome: {enum: [made, refused, open, answered, in_doubt]}
@@ -1383,6 +1384,17 @@ components:
         in_doubt: {type: boolean, description: "Its program was not run again, and needs a kind"}
         open_calls: {type: integer}
         calls_in_doubt: {type: integer}
+        pending_outputs:
+          type: [array, "null"]
+          description: What it has yet to send or learn, by outlet. Null if it has no primary, or one of 0.5.0
+          items:
+            type: object
+            properties:
+              outlet: {type: string}
+              open_swaps: {type: integer}
+              open_calls: {type: integer}
+              calls_in_doubt: {type: integer}
+              awaited: {type: boolean, description: "The program waits for this outlet, which is silent"}
         held_for_calls: {type: boolean, description: It is stopped until `accept` with `calls`}
         drill: {type: boolean}
         backup: {$ref: "#/components/schemas/Backup"}

@@ -63,6 +63,7 @@ class Clerk:
     def __init__(self, c, language, folder):
         self.c, self.name, self.confirmed = c, language, []
         self.crashes_begun = self.crashes_over = 0
+        self.acknowledged = []
         self.program, options = make_root(language, folder / language)
         started(c, "create", language, "--root", folder / language, "--http", 8080, "--restart", "on-failure",
                 "--env", "MANNER=abrupt", "--timeout", 110, *options, program=self.program)
@@ -110,6 +111,11 @@ class Clerk:
             self.crashes_begun += 1
             assert self.ask("/crash") is None
             self.crashes_over += 1
+            listing = owed(self.c, self.name)
+            if ended := [swap for swap in listing["swaps"] if swap["program"] == "ended"]:
+                self.c.wait_for_vm(self.name, lambda vm: vm["held"])
+                self.acknowledged += [swap["key"] for swap in ended]
+                self.c.keel("vm", "swaps", self.name, acknowledge=listing["through"])
         else:
             self.restart(fault)
         self.await_payments()
@@ -119,7 +125,7 @@ class Clerk:
         booked = {key for key, _ in ledger}
         assert len(booked) == len(ledger) and {status for _, status in ledger} == {"200"}
         assert set(self.confirmed) <= booked
-        listed = set(self.left_owing())
+        listed = set(self.acknowledged + self.left_owing())
         print(f"{self.name}: {len(booked)} booked, {len(listed)} owed after crashes")
         assert sorted(booked | listed) == sorted(key for key in at_bank if key.startswith(self.name))
 

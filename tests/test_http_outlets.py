@@ -254,7 +254,7 @@ def test_a_key_fetches_the_outcome_for_the_program_or_its_successor(c, relay):
     relay.call_and_leave(first, key="one")
     assert relay.call(first, body="other", key="one").verdict == (422, "key-reused")
     assert relay.call(first, key="one").body == "no funds"
-    relay.restart("--restart", "always")
+    relay.restart("--restart", "always", "--reconciles")
 
     gate = Gate()
     second = relay.place(gate)

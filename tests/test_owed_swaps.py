@@ -26,7 +26,9 @@ def debtor(tmp_path_factory):
 
 
 def owed(c, vm):
-    return c.keel("vm", "swaps", vm)
+    """Without the outcomes that ended programs had read."""
+    listing = c.keel("vm", "swaps", vm)
+    return listing | {"swaps": [swap for swap in listing["swaps"] if swap["program"] != "read"]}
 
 
 def acknowledge(c, vm):
@@ -40,13 +42,18 @@ def keys_at_bank(c, vm):
             if entry["kind"] == "applied" and entry["stream"] == now["streams"][0]["stream"]]
 
 
-def check_books(c, vm, tmp_path, number_in, books_once=True):
-    """Every swap at the bank is in /ledger or on the owed list, and the bank has all that those have."""
+def check_books(c, vm, tmp_path, number_in, drops_responses=False):
+    """Every swap at the bank is in /ledger or on the owed list, and the bank has all that those have.
+
+    Only a program that `drops_responses` may lack one that the list has as read.
+    """
     keys = keys_at_bank(c, vm)
     lines = exported_file(c, vm, "/ledger", tmp_path / "export").split()
     booked = set(map(int, lines))
-    assert len(booked) == len(lines) or not books_once
+    assert len(booked) == len(lines)
     listed = {swap["key"]: swap["number"] for swap in owed(c, vm)["swaps"]}
+    if drops_responses:
+        booked |= {swap["number"] for swap in c.keel("vm", "swaps", vm)["swaps"] if "number" in swap}
     assert sorted(booked | set(listed.values())) == sorted(listed.get(key) or number_in(key) for key in keys)
     return set(listed.values())
 
@@ -132,7 +139,7 @@ def test_a_successor_waits_for_the_operator_through_a_failover(cluster, debtor):
 
 @pytest.mark.parametrize("end", ["crash", "exit"])
 def test_a_policy_starts_the_next_program_which_can_settle_the_list(c, debtor, end):
-    start_owing(c, end, debtor, 2, "--restart", "always")
+    start_owing(c, end, debtor, 2, "--restart", "always", "--reconciles")
     keel(c, "vm", "send", end, "", "--path", f"/{end}")
     lines = ask(c, end, "/outlet?owed").splitlines()
     assert [line.split("&key=")[0] for line in lines] == [
@@ -140,7 +147,7 @@ def test_a_policy_starts_the_next_program_which_can_settle_the_list(c, debtor, e
     assert any(end == problem["vm"] and "keel vm swaps" in problem["reason"]
                for problem in c.keel("status")["problems"])
 
-    # What a crash has left holds up no later restart.
+    # What a crash has left holds up no later restart of a release that reconciles.
     started(c, "restart", end, program=debtor)
     assert c.vm(end)["owed_swaps"] == 2
     ask(c, end, "/outlet?acknowledge=1")
@@ -173,7 +180,7 @@ def test_a_delete_does_not_drop_what_is_owed(c, debtor, state):
 
 
 def test_the_list_keeps_the_newest_entries_and_counts_the_rest(c, debtor):
-    start_owing(c, "many", debtor, 1100, "--restart", "always", "--memory", 128)
+    start_owing(c, "many", debtor, 1100, "--restart", "always", "--memory", 128, "--reconciles")
     keel(c, "vm", "send", "many", "", "--path", "/crash")
     ask(c, "many", "/post?10")
     keel(c, "vm", "send", "many", "", "--path", "/crash")
@@ -185,7 +192,7 @@ def test_the_list_keeps_the_newest_entries_and_counts_the_rest(c, debtor):
 
 def test_the_list_shows_no_secret_and_goes_with_an_export(c, debtor, tmp_path):
     (tmp_path / "secret").write_text("hunter2")
-    start_owing(c, "secretive", debtor, 1, "--secret", f"PREFIX={tmp_path}/secret")
+    start_owing(c, "secretive", debtor, 1, "--secret", f"PREFIX={tmp_path}/secret", "--reconciles")
     keel(c, "vm", "send", "secretive", "", "--path", "/crash")
     for release in (2, 3, 4):
         started(c, "restart", "secretive", "--unset-env", "PREFIX", "--env", f"V={release}", program=debtor)

@@ -71,8 +71,10 @@ def start_payer(c, vm, manner, tmp_path):
 
 def unbooked(c, vm, tmp_path):
     """The numbers on the owed list, which must have all that the payer has not booked."""
-    books_twice = vm in ("forgetful", "lapsed", "reconciles", "unhurried", "unheeding")  # Also as it reads.
-    return check_books(c, vm, tmp_path, lambda key: int(key[19:]), not books_twice)  # After the time.
+    # The others time out, cancel their calls, or exit with 0 while their workers go on.
+    drops_responses = vm not in ("busy", "busygraceful", "stubborn", "sleepy", "mixed", "reformed",
+                                 "relapsed", "away", "gave-up")
+    return check_books(c, vm, tmp_path, lambda key: int(key[19:]), drops_responses)  # After the time.
 
 
 @pytest.mark.parametrize("manner", [
@@ -81,8 +83,9 @@ def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, s
     vm = f"busy{manner}"
     start_payer(c, vm, manner, tmp_path)
     c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 20)
-    started(c, "restart", vm, program="/payer")
-    assert not unbooked(c, vm, tmp_path)
+    restart = start(c, "restart", vm, "--finish-within", 0.5, program="/payer")
+    assert bool(unbooked(c, vm, tmp_path)) == c.vm(vm)["held"] == (restart.returncode != 0)
+    assert restart.returncode == 0 or manner != "graceful"
     assert "was killed" not in keel(c, "vm", "logs", vm).stdout
 
 
@@ -90,7 +93,7 @@ def test_one_that_ignores_sigterm_is_killed_with_true_books(c, slow_bank, tmp_pa
     """Go parks a thread that has read as an exiting JVM does, so the list may have booked swaps."""
     start_payer(c, "stubborn", "stubborn", tmp_path)
     c.wait_for_vm("stubborn", lambda now: now["swaps_issued"] > 20)
-    restart = start(c, "restart", "stubborn", "--grace", 2, program="/payer")
+    restart = start(c, "restart", "stubborn", "--grace", 2, "--finish-within", 5, program="/payer")
     assert bool(unbooked(c, "stubborn", tmp_path)) == c.vm("stubborn")["held"] == (restart.returncode != 0)
     books = exported_file(c, "stubborn", "/ledger", tmp_path / "export")
     assert len(books.split()) == c.vm("stubborn")["swaps_issued"]
@@ -101,7 +104,7 @@ def test_one_that_ignores_sigterm_is_killed_with_true_books(c, slow_bank, tmp_pa
 def test_a_service_that_exits_with_calls_in_flight_holds_its_successor(c, slow_bank, manner, tmp_path):
     start_payer(c, manner, manner, tmp_path)
     c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
-    assert refusal(c, manner, program="/payer") == "held"
+    assert refusal(c, manner, "--finish-within", 0.5, program="/payer") == "held"
     assert unbooked(c, manner, tmp_path)
     acknowledge(c, manner)
     c.wait_for_vm(manner, lambda now: now["state"] == "running" and now["program"]["up"])

@@ -37,8 +37,10 @@ def test_a_service_that_was_stopped_before_it_booked_a_payment_is_not_ended(c, t
     assert restart_refusal(c, "ponders", program="/app") == "needs_start"
     assert c.vm("ponders")["swaps_issued"] in [swap["number"] for swap in owed(c, "ponders")["swaps"]]
     c.keel("vm", "start", "ponders")
-    started(c, "restart", "ponders", program="/app")
-    assert booked(c, "ponders", tmp_path) == c.vm("ponders")["swaps_issued"]
+    assert restart_refusal(c, "ponders", program="/app") == "swaps_owed"  # It never pauses.
+    assert restart_refusal(c, "ponders", "--finish-within", 0, program="/app") == "held"
+    listed = {swap["number"] for swap in owed(c, "ponders")["swaps"]}
+    assert {*range(booked(c, "ponders", tmp_path) + 1, c.vm("ponders")["swaps_issued"] + 1)} <= listed
 
 
 def test_a_service_that_computes_before_it_books_a_payment_is_waited_for(c, tmp_path):

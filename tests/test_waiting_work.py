@@ -163,7 +163,7 @@ def test_an_example_outlasts_a_stall_of_the_bank_and_a_failover(start_cluster, c
 
 
 def test_requests_that_a_program_has_not_accepted_go_to_the_next(steady_cluster, crowd_of):
-    service = Service(steady_cluster, ONE_THREAD, "--restart", "on-failure")
+    service = Service(steady_cluster, ONE_THREAD, "--restart", "on-failure", "--reconciles")
     with crowd_of(service) as crowd:
         with stalled_bank(steady_cluster):
             fatal = crowd.send(1, b"crash")
@@ -399,7 +399,7 @@ def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(
 
 def test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap(
         cluster, program, crowd_of):  # noqa: F811
-    service = Service(cluster, program, "--env", "LISTEN=:8080", "--restart", "always")
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--restart", "always", "--reconciles")
     cluster.bank("behave", reply_ms=[100, 110])
     with crowd_of(service) as crowd:
         sent = {f"k{n}": crowd.send(n, f"number={n}&key=k{n}&value=v".encode(),
@@ -413,7 +413,7 @@ def test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap(
     paid = [base64.b64decode(line["key"]).decode() for line in cluster.audit() if line["kind"] == "applied"]
     owed = {swap["key"] for swap in cluster.keel("vm", "swaps", service.name)["swaps"]}
     print(f"{len(abandoned)} abandoned, {len(set(paid) & abandoned)} of them paid, {len(owed)} owed")
-    assert len(paid) == len(set(paid)) and confirmed | owed <= set(paid) <= sent.keys()
+    assert len(paid) == len(set(paid)) and confirmed | owed == set(paid) <= sent.keys()
 
 
 def test_a_program_that_has_used_up_its_memory_can_still_write_and_answer(steady_cluster, tmp_path):

@@ -103,7 +103,7 @@ Result<> all_protected(ApiClient& api, const Fleet& fleet) {
 
 void delete_vms(const Site& site, const Fleet& fleet) {
   const Result<> deleted = site.in_parallel(fleet.names.size(), [&](ApiClient& api, size_t vm) -> Result<> {
-    const Result<Json> gone = api.json("DELETE", vm_target(fleet.names[vm]));
+    const Result<Json> gone = api.json("DELETE", vm_target(fleet.names[vm]) + "?accept_loss=true");
     if (gone || gone.error().code == Errc::not_found) return {};
     return pass_on(gone);
   });

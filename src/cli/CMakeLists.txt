@@ -33,6 +33,7 @@ keel_program(keel
     backup/times.cc
     backup/upkeep.cc
     core_file.cc
+    deleting.cc
     doctor.cc
     events.cc
     every_host.cc

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/apply/vm_json.h"
+#include "cli/deleting.h"
 #include "cli/health.h"
 #include "cli/image/image.h"
 #include "cli/root_sender.h"
@@ -301,9 +302,7 @@ Result<> remove(const Cli& cli, ApiClient& api, const std::string& name, bool ac
     vm = api.get_vm(name);
   }
   if (!vm) return pass_on(vm);
-  if (Result<> made = accept_loss ? Result<>() : check_swaps_are_made(api, *vm); !made) return made;
-  const Result<Json> deleted = api.json("DELETE", vm_target(name) + "?id=" + word(vm->at("id")));
-  if (!deleted && deleted.error().code != Errc::not_found) return pass_on(deleted);
+  if (Result<> deleted = delete_vm(api, *vm, accept_loss); !deleted) return deleted;
   cli.print({{"deleted", name}, {"id", vm->at("id")}}, name + " is deleted\n");
   return {};
 }
@@ -530,7 +529,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       [&cli, options](ApiClient& api) { return remove(cli, api, options->spec.name, options->accept_loss); });
   deleting.add_option("VM", spec.name)->required();
   deleting.add_flag("--accept-loss", options->accept_loss,
-                    "Even if it has ended with swaps that its outlet lacks, or has an owed list");
+                    "Even if it has swaps or calls that are unanswered, owed or in doubt");
 }
 
 }  // namespace keel::cli

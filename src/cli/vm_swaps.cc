@@ -47,10 +47,19 @@ std::string list_text(const Json& list, bool acknowledged) {
   std::vector<std::vector<std::string>> rows{
       {"ID", "PROGRAM", "OUTLET", "NUMBER", "OUTCOME", "KEY", "VALUE"}};
   for (const Json& swap : list.at("swaps")) rows.push_back(row_of(swap));
+  const auto is_read = [](const Json& swap) { return swap.at("program") == "read"; };
+  std::string text = table(rows) + '\n';
+  if (std::ranges::any_of(list.at("swaps"), is_read)) {
+    text +=
+        "Those marked `read` were given to a program that has ended, and Keel cannot see whether it recorded "
+        "them. Nothing waits for them\n";
+  }
+  if (std::ranges::all_of(list.at("swaps"), is_read))
+    return fmt::format("{}{} takes them off the list\n", text, hint);
   return fmt::format(
-      "{}\nThe program's books may lack these swaps, and an open one will still be sent. Once you have "
+      "{}The program's books may lack these swaps, and an open one will still be sent. Once you have "
       "seen to them, run {}{}\n",
-      table(rows), hint, list.at("held") ? ". The new program waits for that" : "");
+      text, hint, list.at("held") ? ". The new program waits for that" : "");
 }
 
 Result<> show_swaps(const Cli& cli, ApiClient& api, const Options& options) {

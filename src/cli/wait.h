@@ -25,11 +25,6 @@ Result<> wait_for(const WaitOptions& options, const std::function<Pending()>& ch
 Result<Json> wait_for_vm(ApiClient& api, const Json& recorded, const WaitOptions& options,
                          const std::function<Pending(const Json& vm)>& check);
 
-// Before a deletion. A VM that has exited or is stopped looks finished, so this fails with Errc::conflict if
-// its committed swaps have not reached their outlet. It gives those that are on their way a few seconds.
-// It also fails for any VM that is owed outcomes.
-Result<> check_swaps_are_made(ApiClient& api, const Json& vm);
-
 // Such as "teller is paused: no majority".
 std::string describe_state(const Json& vm);
 

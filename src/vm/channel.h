@@ -138,6 +138,7 @@ struct Channel {
 // The bodies of frames. An input is the start of a keel_event, with its data and the zero after it,
 // and then a request's owner. `passed` is a Passing, and `abandoned` a ticket.
 // A list of what is owed is an `owed` OwedRecord for each, the newest first, and then an `unlisted` Unlisted.
+// Any `owed` frames after that are of outcomes that have been consumed.
 // Changes are whole patches, and console is text. A cut makes an epoch of all frames since the last one.
 inline constexpr size_t kEventHeaderSize = offsetof(keel_event, data);
 

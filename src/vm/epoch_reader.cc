@@ -143,20 +143,21 @@ Result<> EpochReader::take_passing(std::string_view body) {
 // A program that has overwritten its kernel can make these wrong, which is not its host's failure.
 Result<> EpochReader::take_owed(std::string_view body) {
   const auto record = take_header<OwedRecord>(body);
-  if (!record || owed_.size() >= kMostOwedListed) return bad("an invalid list of what is owed");
+  std::vector<OwedSwap>& list = owed_list_ ? owed_list_->consumed : owed_;
+  if (!record || list.size() >= kMostOwedListed) return bad("an invalid list of what is owed");
   const OwedNumbers& swap = record->swap;
   const auto text = [](const auto& bytes, size_t size) {
     return std::string(bytes.data(), std::min(size, bytes.size()));
   };
-  const bool valid = swap.verdict <= static_cast<uint32_t>(SwapVerdict::answered);
-  owed_.push_back({.serial = swap.serial,
-                   .outlet = swap.outlet,
-                   .swap = swap.swap,
-                   .number = swap.number,
-                   .verdict = valid ? static_cast<SwapVerdict>(swap.verdict) : SwapVerdict::open,
-                   .key = text(record->key, swap.key_size),
-                   .value = text(record->value, swap.value_size),
-                   .value_size = swap.value_size});
+  const bool valid = swap.verdict <= static_cast<uint32_t>(SwapVerdict::in_doubt);
+  list.push_back({.serial = swap.serial,
+                  .outlet = swap.outlet,
+                  .swap = swap.swap,
+                  .number = swap.number,
+                  .verdict = valid ? static_cast<SwapVerdict>(swap.verdict) : SwapVerdict::open,
+                  .key = text(record->key, swap.key_size),
+                  .value = text(record->value, swap.value_size),
+                  .value_size = swap.value_size});
   return {};
 }
 

@@ -41,6 +41,15 @@ struct OwedTable {
   uint64_t blocked = 0;
 };
 
+// The latest outcomes that the program has consumed. It lies right after the OwedTable, except in a kernel of
+// 0.5.0, which has no such mark there.
+struct ConsumedTable {
+  static constexpr uint64_t kMark = 0x64656d75736e6f63;
+
+  uint64_t mark = 0;
+  std::array<uint64_t, kMostOwedListed> entries{};  // The address of an OwedEntry, or 0.
+};
+
 // An OwedSwap or an InheritedSwap, whole. The last two fields are only for the latter.
 struct OwedRecord {
   OwedNumbers swap;

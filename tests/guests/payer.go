@@ -12,8 +12,6 @@
 // /pay?relapsed has it give a second call up in between.
 // /pay?away has it answer in a long pause between two tries of a payment.
 // /pay?once has it make one payment, and give that call up.
-//
-// Keel promises delivery, so those that may drop what their library has read book a payment as it is read.
 package main
 
 import (
@@ -26,7 +24,6 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,51 +37,6 @@ var patience time.Duration // For the first try.
 var hesitation time.Duration
 var manner string
 var calls, cancel = context.WithCancel(context.Background())
-
-var booking sync.Mutex
-
-// A connection that books its swap in the same step in which it reads the end of the response.
-type booker struct {
-	*net.TCPConn
-	ledger           *os.File
-	number, response string
-}
-
-func (link *booker) Write(data []byte) (int, error) {
-	if match := regexp.MustCompile(`number=(\d+)`).FindSubmatch(data); match != nil {
-		link.number = string(match[1])
-	}
-	return link.TCPConn.Write(data)
-}
-
-func (link *booker) Read(data []byte) (count int, err error) {
-	raw, _ := link.SyscallConn()
-	closed := raw.Read(func(socket uintptr) bool {
-		booking.Lock()
-		defer booking.Unlock()
-		if count, err = syscall.Read(int(socket), data); count > 0 {
-			if link.response += string(data[:count]); strings.HasSuffix(link.response, "\r\n\r\n") {
-				fmt.Fprintln(link.ledger, link.number)
-				link.response = ""
-			}
-		}
-		return err != syscall.EAGAIN
-	})
-	if closed != nil || err != nil || count == 0 {
-		return 0, io.EOF
-	}
-	return count, nil
-}
-
-func bookWhenRead(ledger *os.File) {
-	http.DefaultTransport.(*http.Transport).DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		link, err := net.Dial(network, address)
-		if err != nil {
-			return nil, err
-		}
-		return &booker{TCPConn: link.(*net.TCPConn), ledger: ledger}, nil
-	}
-}
 
 func pay(ledger *os.File) {
 	number := fmt.Sprint(numbers.Add(1))
@@ -131,10 +83,6 @@ func post(ledger *os.File) {
 func main() {
 	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
-		switch r.URL.RawQuery {
-		case "forgetful", "lapsed", "unhurried", "unheeding":
-			bookWhenRead(ledger)
-		}
 		if r.URL.RawQuery == "once" {
 			manner, patience = "forgetful", 20*time.Millisecond
 			pay(ledger)
@@ -212,11 +160,9 @@ func main() {
 						post(ledger)
 					}
 					time.Sleep(20 * time.Millisecond)
-					booking.Lock()
 					os.Exit(0)
 				} else if r.URL.RawQuery == "unhurried" {
 					time.Sleep(2 * time.Second)
-					booking.Lock()
 					os.Exit(0)
 				}
 			}()

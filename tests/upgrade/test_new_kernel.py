@@ -5,7 +5,7 @@ import pytest
 from harness import BUILD, CommandFailed
 from test_files import PYTHON, console, python_root
 from test_languages import GO, SOURCES, output
-from test_owed_swaps import ask
+from test_owed_swaps import ask, refusal
 from test_restart import start
 from upgrade.servers import H1, H2
 from upgrade.test_rolling import PLACES, Operator, site  # noqa: F401
@@ -48,6 +48,10 @@ def test_an_older_host_makes_its_swaps_and_forgets_nothing_that_it_is_owed(site,
     assert ask(c, "vm", "/post?0") == "2"
     listing = c.get("/v1/vms/vm/swaps", via=[H2])["swaps"]
     assert [(swap["number"], swap["outcome"]) for swap in listing] == [(1, "made"), (2, "made")]
+
+    # An older host would not hold the next program back for them.
+    assert refusal(c, "vm", "--finish-within", 0, program=debtor) == "older_host"
+    assert ask(c, "vm", "/post?0") == "2"
 
 
 def test_a_program_with_a_root_gets_no_processes_and_so_runs_on_an_older_host(site, tmp_path):  # noqa: F811

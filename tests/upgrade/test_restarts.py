@@ -117,6 +117,10 @@ def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release)
             started(c, "restart", "acknowledged", program=debtor)
             assert owed(c, "idle")["swaps"] == owed(c, "acknowledged")["swaps"] == []
 
+            # A host of 0.4.0 would ignore the hold.
+            assert refusal(c, "forced", "--finish-within", 1, program=debtor) == "older_host"
+            assert c.vm("forced")["state"] == "running"
+            site.keel("host", "raise-level")
             assert refusal(c, "forced", "--finish-within", 1, program=debtor) == "held"
             keel(c, "vm", "send", "crashed", "", "--path", "/crash")
             for vm in ("forced", "crashed"):

@@ -1,6 +1,7 @@
 #include "cli/apply/prune.h"
 
 #include "cli/apply/vm_json.h"
+#include "cli/deleting.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "cli/wait.h"
@@ -28,9 +29,7 @@ Result<> delete_if_it_matches(ApiClient& api, const Step& step, const Pruning& h
   Json labels = vm->at("labels");
   labels.erase(kRolloutLabel);
   const std::string condition = how.level >= kEighthLevel ? "&labels=" + url_escape(to_text(labels)) : "";
-  return check_swaps_are_made(api, *vm).and_then([&] {
-    return api.json("DELETE", vm_target(step.name) + "?id=" + step.id() + condition).map([](const Json&) {});
-  });
+  return delete_vm(api, *vm, /*accept_loss=*/false, condition);
 }
 
 }  // namespace

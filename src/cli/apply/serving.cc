@@ -141,7 +141,8 @@ Pending Watch::judge(Vm& vm, const Json& now) {
   if (vm.is_new && revision_ && fence_of(now) > *revision_)
     return fail(Errc::busy, reason::kOvertaken, "{}", overtaken().value().message);
   // Its release has shown nothing, so no other VM may get it yet.
-  if (is_held(now)) return fail(Errc::io, reason::kHeld, "{}", describe_state(now));
+  if (is_held(now) || now.value("held_for_calls", false))
+    return fail(Errc::io, reason::kHeld, "{}", describe_state(now));
   // Some VM of a large fleet may always be on the move, so that alone undoes no verdict.
   if (!is_settled(now)) {
     if (vm.stage == Stage::serves) return kDone;
@@ -220,11 +221,16 @@ Pending Watch::wait_or_blame(Vm& vm, Duration patience, const std::string& why) 
 bool Watch::waits_for_outlet(Vm& vm) {
   const Result<Json> now = crew_.api().get_vm(vm.step->name);
   if (!now) return true;
-  const Json& answered = now->at("swaps_answered");
-  const bool stands_still = std::exchange(vm.swaps_answered, answered) == answered;
-  // A busy program always has some swap open. That explains its silence, but not a bad answer.
+  // A busy program always has some output open. That explains its silence, but not a bad answer.
   const bool has_answered = vm.check_due && !vm.health->is_unanswered();
-  return now->at("swaps_issued") != answered && (stands_still || !has_answered);
+  const Json pending = now->value("pending_outputs", Json());
+  // A host of 0.5.0 gives only counts.
+  if (pending.is_null())
+    return now->at("swaps_issued") != now->at("swaps_answered") || now->value("open_calls", 0) > 0;
+  return std::ranges::any_of(pending, [&](const Json& outlet) {
+    return outlet.at("awaited") ||
+           (!has_answered && (outlet.at("open_swaps") > 0 || outlet.at("open_calls") > 0));
+  });
 }
 
 Result<> Watch::check_health() {

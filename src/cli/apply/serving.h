@@ -70,7 +70,6 @@ class Watch {
     bool has_finished = false;
     bool has_replied = false;
     bool has_replied_well = false;
-    Json swaps_answered;          // When it was last asked.
     std::optional<Time> excused;  // When it was last seen to wait for an outlet.
 
     void enter(Stage next);

@@ -30,6 +30,9 @@ Json debt_json(const Debt& debt, const char* program) {
 Json report_json(const std::string& vm, const DebtReport& report) {
   Json swaps = Json::array();
   for (const Debt& debt : report.ended) swaps.push_back(debt_json(debt, "ended"));
+  for (const Debt& debt : report.read) swaps.push_back(debt_json(debt, "read"));
+  std::stable_sort(swaps.begin(), swaps.end(),
+                   [](const Json& a, const Json& b) { return a.at("id") < b.at("id"); });
   for (const Debt& debt : report.present) swaps.push_back(debt_json(debt, "present"));
   return {
       {"vm", vm}, {"swaps", std::move(swaps)}, {"through", report.through}, {"held", report.holds_program}};

@@ -41,6 +41,19 @@ Json usage_json(const Usage& usage) {
             {"since_error", usage.latest.since_error}}}};
 }
 
+Json pending_json(const VmStatus& status) {
+  if (!status.pending) return nullptr;
+  Json all = Json::array();
+  for (const PendingOutput& pending : *status.pending) {
+    all.push_back({{"outlet", pending.outlet},
+                   {"open_swaps", pending.open_swaps},
+                   {"open_calls", pending.open_calls},
+                   {"calls_in_doubt", pending.calls_in_doubt},
+                   {"awaited", pending.awaited}});
+  }
+  return all;
+}
+
 // The fields that a brief listing has too.
 Json guest_json(const VmStatus& status) {
   return {{"id", to_hex(status.id.value)},
@@ -53,6 +66,7 @@ Json guest_json(const VmStatus& status) {
           {"held", status.held},
           {"open_calls", status.open_calls},
           {"calls_in_doubt", status.calls_in_doubt},
+          {"pending_outputs", pending_json(status)},
           {"held_for_calls", status.held_for_calls},
           {"drill", status.drill},
           {"backup", backup_json(status.backup)},

@@ -1,13 +1,12 @@
 // Looking at VMs, and changing their goals.
 #include "host/api/chosen_places.h"
+#include "host/api/deleting.h"
 #include "host/api/environment.h"
 #include "host/api/forward.h"
-#include "host/api/hostname_routes.h"
 #include "host/api/labels.h"
 #include "host/api/overview.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
-#include "host/backups.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
 
@@ -24,13 +23,7 @@ void change_goal(const Services& services, const Exchange& exchange,
   const auto if_wanted = [exchange, change = std::move(change)](const VmRecord& record) {
     return exchange.still_wanted().and_then([&] { return change(record); });
   };
-  const auto changed = exchange.then([&services, exchange](const VmRecord& record) {
-    const auto reply = [exchange, record] { exchange.reply(record_json(record)); };
-    // Its own hosts do this too, but they may all be lost.
-    if (record.goal.deleted && services.backups != nullptr) services.backups->deleted(record.name, record.id);
-    record.goal.deleted ? release_hostnames(services, record.id, reply) : reply();
-  });
-  services.node.change_goal(exchange.names().vm, if_wanted, changed, /*fences=*/true);
+  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange), /*fences=*/true);
 }
 
 void list(const Services& services, const Exchange& exchange) {
@@ -95,7 +88,7 @@ void remove(const Services& services, const Exchange& exchange) {
   };
   // In this order, a create that is under way either lands first, and is deleted, or never lands.
   names::renew_delete_mark(services.leases, exchange.names().vm,
-                           exchange.then([=, &services] { change_goal(services, exchange, change); }));
+                           exchange.then([=, &services] { delete_vm(services, exchange, change); }));
 }
 
 void move(const Services& services, const Exchange& exchange) {
@@ -121,7 +114,7 @@ void prefer_site(const Services& services, const Exchange& exchange) {
 void add_vm_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms", on_core(services, list), {"brief"}, Access::viewers});
   router.add({"GET", "/v1/vms/{vm}", on_core(services, show), {"salt"}});
-  router.add({"DELETE", "/v1/vms/{vm}", on_core(services, remove), {"id", "labels"}});
+  router.add({"DELETE", "/v1/vms/{vm}", on_core(services, remove), {"id", "labels", "accept_loss"}});
   router.add({"POST", "/v1/vms/{vm}/stop", on_core(services, set_running<false>)});
   router.add({"POST", "/v1/vms/{vm}/start", on_core(services, set_running<true>)});
   router.add({"POST", "/v1/vms/{vm}/labels", on_core(services, label), {"labels"}});

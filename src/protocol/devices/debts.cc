@@ -1,32 +1,24 @@
 #include "protocol/devices/debts.h"
 
-#include <ranges>
-
 #include "base/protobuf.h"
-#include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/releases.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 
-KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
-KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
-            (8, value_size), (9, count), (10, unreported), (420, repeats));
 KEEL_FIELDS(DebtAccount::Mark, (1, outlet), (2, last));
 KEEL_FIELDS(DebtAccount, (1, base), (2, acknowledged), (3, held_until), (4, marks), (5, loaded_at),
             (6, made_calls));
 
 namespace {
 
-// Keys sort as ids do.
-std::string key_of(const Debt& debt) { return fmt::format("{:016x}", debt.id); }
-
-device::Extension as_event(const Debt& debt) {
-  return {extension::kDebt, key_of(debt), protobuf::encode(debt)};
+// A program with the devices is given the outcomes that the one before it left open, if it has their outlet.
+bool inherits_outcomes(const Program& next, const std::string& outlet) {
+  return http_guest::port_in(next.environment) == 0 &&
+         std::ranges::count(outlets_in(next.environment), outlet) > 0;
 }
-
-uint64_t swaps_in(const Debt& debt) { return std::max<uint64_t>(debt.count, 1); }
 
 SwapVerdict verdict_of(const Outcome& outcome) {
   return outcome.swapped ? SwapVerdict::made : SwapVerdict::refused;
@@ -45,12 +37,8 @@ void Debts::recall() {
     account_.base = std::max(account_.base, account_.acknowledged);
   }
   repeats_.recall();
-  list_.clear();
-  for (const auto& [key, value] : std::ranges::subrange(all.lower_bound({extension::kDebt, ""}),
-                                                        all.lower_bound({extension::kDebt + 1, ""}))) {
-    if (Result<Debt> debt = protobuf::decode<Debt>(Bytes(std::string(value))))
-      list_.push_back(std::move(*debt));
-  }
+  list_.recall();
+  read_.recall();
   note_change();
 }
 
@@ -92,9 +80,24 @@ bool Debts::awaits_collection() const {
   return state().exit && !state().import.open && has_made_swaps() && is_service();
 }
 
+// A holder of 0.5.0 may have loaded the program, and then only its not being up shows that it has yet to
+// start.
 bool Debts::holds_program() const {
-  return account_.held_until > account_.acknowledged && !state().exit &&
+  const bool has_yet_to_start = account_.held_until > account_.acknowledged || state().up_after;
+  return last_to_hold_ != 0 && has_yet_to_start && !state().exit &&
          !(state().program && declared::reconciles(state().program->environment));
+}
+
+bool Debts::would_hold(const Program& next) const {
+  const auto leaves_swaps = [&](const auto& stream) {
+    return has_open_swaps_at(stream.first) && !inherits_outcomes(next, stream.first);
+  };
+  return !declared::reconciles(next.environment) &&
+         (last_to_hold_ != 0 || std::ranges::any_of(state().streams, leaves_swaps));
+}
+
+void Debts::note_running() {
+  if (std::exchange(account_.held_until, 0) != 0) record_account();
 }
 
 void Debts::add_open_swaps(const std::string& outlet, uint64_t& last_id, std::vector<Debt>& to) const {
@@ -131,6 +134,20 @@ void Debts::merge_repeats(std::vector<Debt>& debts) const {
   std::ranges::sort(debts, {}, &Debt::id);
 }
 
+std::optional<Debt> Debts::entry_for(const OwedSwap& swap, const Owing& owing) const {
+  const OutletNames& outlets = state().outlets;
+  if (swap.serial <= acknowledged_serial() || swap.serial > owing.last || swap.outlet >= outlets.size())
+    return std::nullopt;
+  return Debt{account_.base + swap.serial,
+              outlets[swap.outlet],
+              swap.swap,
+              swap.number,
+              swap.verdict,
+              swap.key,
+              swap.value,
+              swap.value_size};
+}
+
 // The ids rise, whatever the guest claims.
 std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const {
   if (!is_service() || !has_made_swaps()) return {};
@@ -152,10 +169,10 @@ std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestIn
     const OwedList& list = *owing.list;
     uint64_t last = acknowledged_serial();
     for (const OwedSwap& swap : list.swaps) {
-      if (swap.serial <= last || swap.serial > owing.last || swap.outlet >= outlets.size()) continue;
+      std::optional<Debt> debt = swap.serial > last ? entry_for(swap, owing) : std::nullopt;
+      if (!debt) continue;
       last = swap.serial;
-      debts.push_back({base + swap.serial, outlets[swap.outlet], swap.swap, swap.number, swap.verdict,
-                       swap.key, swap.value, swap.value_size});
+      debts.push_back(std::move(*debt));
     }
     merge_repeats(debts);
     if (const uint64_t newest = std::min(list.newest_unlisted, owing.last);
@@ -180,7 +197,9 @@ std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestIn
 }
 
 DebtReport Debts::report(const Owing& owing, const std::deque<GuestInput>& untaken) const {
-  DebtReport report{{list_.begin(), list_.end()}, of_present(owing, untaken)};
+  DebtReport report{{list_.entries().begin(), list_.entries().end()},
+                    {read_.entries().begin(), read_.entries().end()},
+                    of_present(owing, untaken)};
   report.through = std::max({account_.base + (has_made_swaps() ? owing.last : 0), account_.acknowledged,
                              report.present.empty() ? 0 : report.present.back().id});
   for (std::vector<Debt>* debts : {&report.ended, &report.present}) {
@@ -192,7 +211,7 @@ DebtReport Debts::report(const Owing& owing, const std::deque<GuestInput>& untak
 
 std::vector<InheritedSwap> Debts::for_successor() const {
   std::vector<InheritedSwap> all;
-  for (const Debt& debt : list_) {
+  for (const Debt& debt : list_.entries()) {
     InheritedSwap& swap = all.emplace_back();
     swap.serial = debt.id;
     swap.swap = debt.swap;
@@ -209,73 +228,85 @@ std::vector<InheritedSwap> Debts::for_successor() const {
 
 std::vector<SwapVerdict> Debts::verdicts() const {
   std::vector<SwapVerdict> all;
-  all.reserve(list_.size());
-  for (const Debt& debt : list_) all.push_back(verdict_now(debt));
+  all.reserve(list_.entries().size());
+  for (const Debt& debt : list_.entries()) all.push_back(verdict_now(debt));
   return all;
 }
 
-void Debts::collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool holds) {
+// Nothing reads these but people, so their secrets are hidden for good, the start of one that was cut too.
+std::vector<Debt> Debts::read_by_present(const Owing& owing, const std::vector<Debt>& owed) const {
+  if (!owing.list) return {};
+  const Secrets secrets(state());
+  std::map<uint64_t, Debt> by_id;
+  for (const OwedSwap& swap : owing.list->consumed) {
+    std::optional<Debt> debt = entry_for(swap, owing);
+    if (!debt) continue;
+    for (std::string* text : {&debt->key, &debt->value}) {
+      Secrets::Unfinished cut;
+      *text = secrets.hide_next(cut, *text, text->size() < kOwedValueBytes);
+    }
+    by_id.emplace(debt->id, std::move(*debt));
+  }
+  // The earlier ones are only counted.
+  const uint64_t before = account_.base + acknowledged_serial();
+  Debt rest{.id = by_id.empty() ? account_.base + owing.last : by_id.begin()->first - 1};
+  rest.count = rest.id - std::min(rest.id, before);
+  std::set<uint64_t> calls = listed_calls_;
+  std::set<std::pair<std::string, std::optional<uint64_t>>> numbers;
+  const auto is_first = [&](const Debt& debt) {
+    const bool of_its_call = calls.insert(repeats_.call_of(debt.call())).second;
+    return numbers.emplace(debt.outlet, debt.number).second && of_its_call;
+  };
+  for (const Debt& debt : owed) {
+    is_first(debt);
+    if (debt.id <= rest.id) rest.count -= std::min(rest.count, debt.swaps());
+  }
+  std::vector<Debt> read;
+  if (rest.count > 0) read.push_back(rest);
+  for (auto& [id, debt] : by_id) {
+    if (is_first(debt)) read.push_back(std::move(debt));
+  }
+  return read;
+}
+
+void Debts::collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool by_restart) {
   KEEL_ASSERT(awaits_collection());
   DebtReport all = report(owing, untaken);
   // A busy program with an old kernel always has later swaps than its operator has answered for.
-  const auto is_news = [&](const Debt& debt) { return !debt.unreported || acknowledged_serial() == 0; };
-  if (holds && std::ranges::any_of(all.present, is_news)) account_.held_until = all.present.back().id;
+  for (Debt& debt : all.present) debt.excused = debt.unreported && acknowledged_serial() > 0 && by_restart;
+  read_.append(read_by_present(owing, all.present));
   account_.base = all.through;
   account_.made_calls = false;
   for (const std::string& outlet : state().outlets) set_mark(outlet, state().stream(outlet).issued());
-  append(std::move(all.present));
+  list_.append(std::move(all.present));
   repeats_.clear();
-  ++edition_;
+  note_change();
   record_account();
 }
 
-// A program with the devices is given the outcomes that the one before it left open, if it has their outlet.
 void Debts::change_program(const Program& next) {
   KEEL_ASSERT(!awaits_collection());
   const DebtAccount before = account_;
-  const OutletNames heirs =
-      http_guest::port_in(next.environment) == 0 ? outlets_in(next.environment) : OutletNames{};
   account_.base = std::max(account_.base, account_.acknowledged);
   std::vector<Debt> orphans;
   for (const auto& [outlet, stream] : state().streams) {
-    if (std::ranges::count(heirs, outlet) > 0) continue;
+    if (inherits_outcomes(next, outlet)) continue;
     add_open_swaps(outlet, account_.base, orphans);
     set_mark(outlet, stream.issued());
   }
-  append(std::move(orphans));
+  list_.append(std::move(orphans));
+  note_change();
+  account_.held_until = last_to_hold_;
   const bool changed = account_ != before || state().extensions.contains({extension::kDebtAccount, ""});
   account_.loaded_at = clock_in(state()).wall_ns;
   if (changed) record_account();
 }
 
-// The oldest entries give way to one that counts them.
-void Debts::append(std::vector<Debt> debts) {
-  if (debts.empty()) return;
-  for (Debt& debt : debts) journal_.record(as_event(list_.emplace_back(std::move(debt))));
-  if (list_.size() > kMostOwedListed + 1) {
-    Debt rest;
-    for (; list_.size() > kMostOwedListed; drop_first()) {
-      const Debt& first = list_.front();
-      rest = {.id = first.id,
-              .count = rest.count + swaps_in(first),
-              .unreported = rest.unreported || first.unreported};
-    }
-    journal_.record(as_event(list_.emplace_front(std::move(rest))));
-  }
-  note_change();
-}
-
-void Debts::drop_first() {
-  journal_.record(device::Extension{extension::kDebt, key_of(list_.front())});
-  list_.pop_front();
-}
-
 void Debts::decided(const std::string& outlet, const Outcome& outcome) {
-  if (list_.empty() || outcome.number > mark(outlet)) return;
-  for (Debt& debt : list_) {
+  if (list_.entries().empty() || outcome.number > mark(outlet)) return;
+  for (const Debt& debt : list_.entries()) {
     if (debt.swap != outcome.number || debt.outlet != outlet || debt.verdict != SwapVerdict::open) continue;
-    debt.verdict = verdict_of(outcome);
-    journal_.record(as_event(debt));
+    list_.decide(debt.id, verdict_of(outcome));
     ++edition_;
   }
 }
@@ -295,31 +326,29 @@ bool Debts::is_listed(uint64_t id, bool consumed) const {
 }
 
 void Debts::call_decided(uint64_t id, SwapVerdict verdict) {
-  const auto debt = std::ranges::lower_bound(list_, id, {}, &Debt::id);
-  if (debt == list_.end() || debt->id != id || debt->count != 0 || debt->verdict == verdict) return;
-  debt->verdict = verdict;
-  journal_.record(as_event(*debt));
-  ++edition_;
+  if (std::ranges::binary_search(list_.entries(), id, {}, &Debt::id)) list_.decide(id, verdict);
 }
 
 void Debts::acknowledge(uint64_t through) {
+  read_.drop_through(through);
+  acknowledge_owed(through);
+}
+
+void Debts::acknowledge_owed(uint64_t through) {
   if (through <= account_.acknowledged) return;
   account_.acknowledged = through;
-  while (!list_.empty() && list_.front().id <= through) drop_first();
+  list_.drop_through(through);
   record_account();
   note_change();
 }
 
-void Debts::lift_hold() {
-  if (std::exchange(account_.held_until, 0) != 0) record_account();
-}
-
 void Debts::note_change() {
   ++edition_;
-  count_ = counted_through_ = 0;
+  count_ = counted_through_ = last_to_hold_ = 0;
   listed_calls_.clear();
-  for (const Debt& debt : list_) {
-    count_ += swaps_in(debt);
+  for (const Debt& debt : list_.entries()) {
+    count_ += debt.swaps();
+    if (!debt.excused) last_to_hold_ = debt.id;
     debt.count > 0 ? void(counted_through_ = debt.id) : void(listed_calls_.insert(debt.call()));
   }
 }

@@ -4,30 +4,19 @@
 // While a program lives, its kernel keeps what it is owed (ports/owed.h). Those swaps are numbered on from
 // the list's, and keep their ids when they join it. So one number acknowledges exactly what somebody was
 // shown, however late it comes.
+//
+// No program starts while the list has an entry, unless its own release reconciles. How the one before it
+// ended makes no difference.
+//
+// A program can read an outcome and yet never record it. So the latest that it had consumed are kept too, as
+// *read* entries. Those only inform an operator.
 #pragma once
 
-#include <deque>
-
+#include "protocol/devices/debt_list.h"
 #include "protocol/devices/debt_repeats.h"
 #include "protocol/wire/calls.h"
 
 namespace keel {
-
-struct Debt {
-  uint64_t id = 0;
-  std::string outlet;
-  uint64_t swap = 0;               // Its number in the outlet's stream, or 0 if that is not known.
-  std::optional<uint64_t> number;  // The program's own.
-  SwapVerdict verdict = SwapVerdict::open;
-  std::string key;
-  std::string value;  // Only its start.
-  uint32_t value_size = 0;
-  uint64_t count = 0;       // Not 0: the entry only stands for so many swaps.
-  bool unreported = false;  // Those were made under a kernel that cannot say which of them are owed.
-  uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
-
-  uint64_t call() const { return repeats != 0 ? repeats : id; }
-};
 
 // What has become of a call, as its own record says.
 struct CallOutcome {
@@ -37,7 +26,8 @@ struct CallOutcome {
 };
 
 struct DebtReport {
-  std::vector<Debt> ended;    // Of programs that have ended.
+  std::vector<Debt> ended;  // Of programs that have ended.
+  std::vector<Debt> read;
   std::vector<Debt> present;  // The one that lives may yet consume these.
   uint64_t through = 0;       // The id that acknowledges them all.
   bool holds_program = false;
@@ -54,7 +44,7 @@ struct DebtAccount {
 
   uint64_t base = 0;  // A swap of the present program has this plus its serial as its id.
   uint64_t acknowledged = 0;
-  uint64_t held_until = 0;  // No program starts until this id is acknowledged, unless it reconciles.
+  uint64_t held_until = 0;  // The last id that holds the loaded program back. 0 once that has begun to run.
   std::vector<Mark> marks;  // Each outlet's swaps up to here are no concern of the present program.
   int64_t loaded_at = 0;    // Of `clock_in`. It shows if a host of 0.4.0 has replaced the program since.
   bool made_calls = false;  // The present program has, at an HTTP outlet.
@@ -79,6 +69,8 @@ class Debts {
   bool is_excused(const Owing& owing) const;
   bool awaits_collection() const;
   bool holds_program() const;
+  bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
+  void note_running();
 
   // `owing` has its list, if the kernel keeps one. `untaken` may have outcomes that it lacks.
   DebtReport report(const Owing& owing, const std::deque<GuestInput>& untaken) const;
@@ -87,8 +79,8 @@ class Debts {
   uint64_t count() const { return count_; }
   uint64_t edition() const { return edition_; }  // Rises whenever the list changes.
 
-  // Adds what the present program was owed at its end. `holds` keeps the next one waiting for that.
-  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool holds);
+  // Adds what the present program was owed at its end.
+  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool by_restart);
   // Before `next` is recorded, and after the clock is.
   void change_program(const Program& next);
   void decided(const std::string& outlet, const Outcome& outcome);
@@ -99,9 +91,8 @@ class Debts {
   void call_decided(uint64_t id, SwapVerdict verdict);
   uint64_t acknowledged() const { return account_.acknowledged; }
   void acknowledge(uint64_t through);
-  // A program answers only for the ones before it.
-  void acknowledge_inherited(uint64_t through) { acknowledge(std::min(through, account_.base)); }
-  void lift_hold();
+  // A program answers only for the ones before it, and is not shown what they had read.
+  void acknowledge_inherited(uint64_t through) { acknowledge_owed(std::min(through, account_.base)); }
 
  private:
   const DeviceState& state() const { return journal_.state(); }
@@ -115,8 +106,9 @@ class Debts {
   void merge_repeats(std::vector<Debt>& debts) const;
   std::vector<Debt> of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const;
   void add_open_swaps(const std::string& outlet, uint64_t& last_id, std::vector<Debt>& to) const;
-  void append(std::vector<Debt> debts);
-  void drop_first();
+  std::optional<Debt> entry_for(const OwedSwap& swap, const Owing& owing) const;
+  std::vector<Debt> read_by_present(const Owing& owing, const std::vector<Debt>& owed) const;
+  void acknowledge_owed(uint64_t through);
   void note_change();
   void record_account();
 
@@ -125,7 +117,10 @@ class Debts {
   // These are as the state has them.
   DebtRepeats repeats_{journal_};
   DebtAccount account_;
-  std::deque<Debt> list_;
+  DebtList list_{journal_, extension::kDebt};
+  DebtList read_{journal_, extension::kReadOutcome};
+  // These follow from `list_`.
+  uint64_t last_to_hold_ = 0;
   std::set<uint64_t> listed_calls_;
   uint64_t counted_through_ = 0;  // An entry that only counts may stand for any id up to here.
   uint64_t count_ = 0;

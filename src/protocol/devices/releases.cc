@@ -20,7 +20,7 @@ KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finis
             (4, staging), (5, starting), (6, failed), (7, reverting));
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
             (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
-            (45, spares_swaps), (46, stops_for), (110, once), (111, was_busy), (200, kills));
+            (45, spares_swaps), (46, stops_for), (110, once), (200, kills));
 KEEL_FIELDS(GuestClock, (1, monotonic_ns), (2, wall_ns));
 
 namespace {

@@ -78,7 +78,6 @@ struct RestartProgress {
   bool spares_swaps = false;
   std::optional<uint64_t> stops_for;  // An earlier restart, which has already sent the old program SIGTERM.
   bool once = false;                  // As in RestartRequest.
-  bool was_busy = false;              // The old program is a service that has made swaps.
   bool kills = false;                 // As in RestartRequest.
 };
 

@@ -448,7 +448,7 @@ void Primary::describe(VmStatus& status) const {
   const bool awaits_first_start = in_phase(RestartPhase::starting) && !group_.record().goal.run;
   const Restart::Wait wait = restart_ ? restart_->wait() : Restart::Wait::nothing;
   if (restart_ && !awaits_first_start && wait != Restart::Wait::acknowledgement)
-    status.restarting = boost::describe::enum_to_string(restart_->phase(), "");
+    status.restarting = boost::describe::enum_to_string(restart_->announced_phase(), "");
   if (!restart_ && !state.restarts.empty())
     status.restart_failure = first_sentence(state.restarts.back().failure);
   status.usage = activity_.usage();

@@ -7,6 +7,7 @@
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
+#include "protocol/holder/deletion.h"
 #include "protocol/holder/lobby.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/restart.h"
@@ -40,8 +41,8 @@ class Primary {
   bool restarting() const {
     return restart_ && restart_->wait() == Restart::Wait::nothing && journal_.state().halted.empty();
   }
-  // A restart keeps new requests waiting.
-  bool holds_requests() const { return restart_ && restart_->holds_requests(); }
+  // A restart or a delete keeps new requests waiting.
+  bool holds_requests() const { return deletion_ || (restart_ && restart_->holds_requests()); }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
   bool leased() const { return context_.now() < group_.lease_deadline(); }
@@ -57,6 +58,8 @@ class Primary {
   void list_requests(Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const RequestFilter& filter, Callback<size_t> done);  // Gives how many there were.
   void restart(RestartRequest request, Callback<> done);
+  // The one that is under way, or else a new one.
+  Deletion& deletion(Deletion::ChangeGoal change_goal);
   // Raises the fence to `revision`, and sets or with an empty text removes the base. See RolloutMark.
   void mark_for_rollout(uint64_t revision, const std::optional<std::string>& base, Callback<> done);
   void set_concurrency(uint32_t concurrency, Callback<> done);
@@ -95,6 +98,7 @@ class Primary {
 
  private:
   friend class Restart;  // It is the part of a primary that lasts for one restart.
+  friend class Deletion;
 
   // Waits for a checkpoint to commit.
   struct Held {
@@ -253,6 +257,7 @@ class Primary {
   std::vector<Inquiry> inquiries_;
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
+  std::optional<Deletion> deletion_;
   bool handing_over_ = false;
   Policy policy_;
   Lifetime life_;

@@ -43,7 +43,6 @@ void Primary::forget_owing() {
   owing_reading_.reset();
 }
 
-// Only a program that a restart has ended holds its successor back. After a crash, availability comes first.
 bool Primary::has_collected_debts() {
   if (!debts_.awaits_collection()) return true;
   if (machine_ || !replicated() || !knows_owing()) return false;

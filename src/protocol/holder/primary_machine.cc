@@ -36,7 +36,10 @@ void Primary::drive_machine(bool handing_over) {
   if (restart_) drive_restart(handing_over);
   handing_over_ = handing_over;
   if (!handing_over) follow_policy();
-  const bool run = should_run() && !handing_over && abandonments_.empty();
+  if (deletion_) deletion_->advance(handing_over);
+  if (deletion_ && deletion_->is_over()) deletion_.reset();
+  const bool run =
+      should_run() && !handing_over && abandonments_.empty() && !(deletion_ && deletion_->stops_guest());
   if (!machine_) {
     lose_copies();
     if (!run) look_at_kernel();
@@ -264,6 +267,7 @@ void Primary::record_epoch(Epoch& epoch) {
   console().print(epoch.console, secrets_, epoch.exit.has_value());
   if (journal_.state().up_after && (epoch.up || epoch.exit == GuestExit{}))
     journal_.record(device::Starting{});
+  debts_.note_running();
   debts_.acknowledge_inherited(epoch.owing.acknowledges);
   // A failure can make any epoch the last.
   if (epoch.expects_caller != absent_caller::in(journal_.state()))

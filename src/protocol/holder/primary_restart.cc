@@ -202,7 +202,6 @@ void Primary::declare(const Environment& seen, const Environment& wanted, Callba
   restart_policy::set_count(current.program.environment, 0);
   journal_.record(std::move(program));
   journal_.record(as_event(all));
-  if (declared::reconciles(wanted)) debts_.lift_hold();
   commit_change({}, std::move(done));
   wake();
 }

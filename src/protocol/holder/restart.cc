@@ -229,13 +229,13 @@ void Restart::begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClo
 void Restart::step(Storing& state) {
   Release& next = progress_.next;
   const Bytes& file = with_->executable;
-  if (file.empty()) return enter(finishing);
+  if (file.empty()) return await_turn();
   if (!next.executable) {
     Releases all = primary_.releases();
     for (const auto& release : {all.current, all.previous}) {
       if (!release || !release->executable || release->program.sha256 != next.program.sha256) continue;
       next.executable = release->executable;
-      return enter(finishing);
+      return await_turn();
     }
     Bytes erased = tidy_shelf(all);
     shelf::Place place{.bytes = static_cast<uint32_t>(file.size())};
@@ -245,7 +245,7 @@ void Restart::step(Storing& state) {
     primary_.journal_.record(as_event(all));
     primary_.cut(std::move(erased));
   }
-  if (state.pages >= next.executable->pages()) return enter(finishing);
+  if (state.pages >= next.executable->pages()) return await_turn();
   const Room room = primary_.pacer_.room();
   if (primary_.group_.committed() < state.last || room.bytes <= 0) return;
   const auto pages = static_cast<uint32_t>(std::clamp(room.epoch_bytes, 256 * KiB, 1 * MiB) / kPageSize);

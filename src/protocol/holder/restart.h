@@ -25,13 +25,18 @@ inline constexpr std::string_view kHeldForDebts =
     "it does not start until the swaps that the program before it was owed are acknowledged; see `keel vm "
     "swaps`";
 
+inline constexpr std::string_view kTooEarlyToHold =
+    "outcomes of swaps are owed, and a host of 0.4.0 would not hold the next program back for them. "
+    "Acknowledge "
+    "them with `keel vm swaps`, or finish the upgrade with `keel host raise-level`, and then restart the VM";
+
 class Restart {
  public:
   // What it cannot go on without. A restart that waits may be moved, or give way to a later one.
   enum class Wait : uint8_t {
     nothing,
     start,            // The VM is stopped.
-    outlet,           // The old program has SIGTERM, and a swap that gets no answer.
+    outlet,           // The old program has SIGTERM, and a swap or a call that gets no answer.
     acknowledgement,  // The new program is loaded, and the old one ended with outcomes owed.
   };
   enum class Guest : uint8_t { follows_goal, runs, rests };
@@ -42,6 +47,7 @@ class Restart {
 
   uint64_t id() const { return progress_.id; }
   RestartPhase phase() const { return progress_.phase; }
+  RestartPhase announced_phase() const;
   Wait wait() const { return wait_; }
   bool holds_requests() const { return phase() >= RestartPhase::finishing || earlier_; }
   bool has_trial() const { return work_.trial != nullptr; }
@@ -72,11 +78,18 @@ class Restart {
     uint32_t pages = 0;
     CheckpointNumber last = 0;
   };
+  struct Announcing {  // It shows itself as `finishing`, and asks whether the VMs that it calls are.
+    size_t unanswered = 0;
+    std::string ending;  // One that is.
+  };
+  struct Yielding {  // It serves, so that such a VM's last calls are answered.
+    Duration until{};
+  };
   // The next four are the phase `finishing`.
   struct Answering {  // The old program finishes the requests that it has.
     Duration since{};
   };
-  struct Draining {  // Its new swaps are held, while it consumes the outcomes of the others.
+  struct Draining {  // It runs freely, until a moment at which it is idle and is owed nothing.
     Duration since{};
   };
   struct Judging {                         // It is at rest, and its last epoch decides.
@@ -98,8 +111,8 @@ class Restart {
   };
   struct Reverting {};
   struct Over {};
-  using State = std::variant<Rehearsing, Storing, Answering, Draining, Judging, TryingToEnd, Stopping,
-                             Staging, Starting, Failed, Reverting, Over>;
+  using State = std::variant<Rehearsing, Storing, Announcing, Yielding, Answering, Draining, Judging,
+                             TryingToEnd, Stopping, Staging, Starting, Failed, Reverting, Over>;
 
   // How long a later holder waits for the caller to bring the new files again. Its host repeats within a
   // second.
@@ -138,6 +151,11 @@ class Restart {
   void answer_waiters(const Result<>& result);
   void give_up(const Result<>& result);
 
+  // restart_turns.cc
+  void await_turn();
+  void step(Announcing& state);
+  void step(Yielding& state);
+
   // restart_ending.cc
   void step(Answering& state);
   void step(Draining& state);
@@ -153,6 +171,9 @@ class Restart {
   bool is_settled() const;
   Result<> check_outlets() const;
   Result<> may_end_program() const;
+  Result<> may_leave_debts() const;
+  bool needs_hold_too_early(const Program& next) const;
+  bool may_run_to_end() const;
   bool is_overdue(Duration limit);
   bool kill_program(const std::string& why);
 
@@ -178,9 +199,8 @@ class Restart {
   std::optional<NewProgram> with_;
   std::vector<Callback<>> waiters_;
   std::unique_ptr<Restart> earlier_;
-  bool probes_ = false;    // As in RestartRequest.
-  size_t abandoned_ = 0;   // Requests that the old program left open.
-  uint64_t answered_ = 0;  // Swaps, as of `heard_outlet_`.
+  bool probes_ = false;   // As in RestartRequest.
+  size_t abandoned_ = 0;  // Requests that the old program left open.
   Duration heard_outlet_{};
   std::map<std::string, uint64_t> first_swaps_;  // How many each outlet had when `finishing` began.
 };

@@ -4,7 +4,9 @@
 // or on the owed list.
 #include <csignal>
 
+#include "protocol/calls/call_book.h"
 #include "protocol/devices/absent_caller.h"
+#include "protocol/devices/lineage.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -15,10 +17,6 @@ namespace {
 
 using enum RestartPhase;
 
-// An outlet that answers sooner does not prolong a grace.
-constexpr Duration kSilentOutlet = 500ms;
-// Most programs end this soon after SIGTERM, and so are owed nothing as they do. A JVM needs a third of it.
-constexpr Duration kTimeToDie = 1s;
 // The kernels of 0.4.0 send their last swaps as they are killed.
 constexpr Duration kStalledKill = 2s;
 constexpr Duration kLongestKill = 30s;  // So that a guest cannot swap its way out of `--finish-within`.
@@ -53,14 +51,16 @@ Restart::Guest Restart::guest() const {
   return work_.kill || !vm_is_stopped() ? Guest::runs : Guest::rests;
 }
 
+// A thread that is held back may be between two swaps of one transfer, so a hold cannot bring about a moment
+// at which it is safe to end the program. It only lets one that is about to be killed take its outcomes. The
+// kernel of 0.5.0 takes such a thread for idle, so it gets no hold. Under still older ones all swaps are
+// listed.
 bool Restart::holds_swaps() const {
-  if (std::holds_alternative<Draining>(state_) || std::holds_alternative<Judging>(state_)) return true;
+  const Vitals& vitals = primary_.vitals_;
+  if (std::holds_alternative<Draining>(state_) || std::holds_alternative<Judging>(state_))
+    return vitals.old_kernel && !vitals.owing.known;
   const auto* stopping = std::get_if<Stopping>(&state_);
-  if (stopping == nullptr && !std::holds_alternative<TryingToEnd>(state_)) return false;
-  if (stopping != nullptr && stopping->drains_since) return true;
-  const Primary& p = primary_;
-  return progress_.was_busy &&
-         !(p.machine_ && p.started_ && has_run_for(*p.machine_, kTimeToDie, now() - *p.started_, {}));
+  return stopping != nullptr && stopping->drains_since && !(vitals.old_kernel && vitals.owing.known);
 }
 
 std::optional<Pace> Restart::pace() const {
@@ -125,9 +125,9 @@ std::pair<uint64_t, uint64_t> Restart::count_swaps() const {
 }
 
 bool Restart::outlet_is_silent() {
-  const auto [answered, unanswered] = count_swaps();
-  if (std::exchange(answered_, answered) != answered || unanswered == 0) heard_outlet_ = now();
-  return now() - heard_outlet_ >= kSilentOutlet;
+  const bool is_silent = std::ranges::any_of(primary_.pending_outputs(), &PendingOutput::awaited);
+  if (!is_silent) heard_outlet_ = now();
+  return is_silent;
 }
 
 // Of a program with the devices. It may leave outcomes for the next one, unless a client waits for them too,
@@ -172,6 +172,11 @@ Result<> Restart::check_outlets() const {
 
 Result<> Restart::may_end_program() const {
   if (devices().exit || progress_.stops_for) return {};
+  if (!may_run_to_end() && !progress_.kills && progress_.grace != Duration{}) {
+    return fail(Errc::conflict, reason::kNeedsStart,
+                "the VM is held, so its program cannot run even to end. It was left as it is. See `keel vm "
+                "accept`, or drop its memory with `--kill`");
+  }
   const bool service = primary_.serves_http();
   const bool has_swaps = service && primary_.debts_.has_made_swaps();
   if (progress_.spares_swaps && !declared::reconciles(progress_.next.program.environment)) {
@@ -210,6 +215,29 @@ Result<> Restart::may_end_program() const {
   return {};
 }
 
+bool Restart::needs_hold_too_early(const Program& next) const {
+  return primary_.context_.level() < kSeventhLevel && primary_.debts_.would_hold(next);
+}
+
+// Even a restart that is told to go ahead regardless counts on the hold.
+Result<> Restart::may_leave_debts() const {
+  const Program& next = progress_.next.program;
+  const Debts& debts = primary_.debts_;
+  if (primary_.context_.level() >= kSeventhLevel || declared::reconciles(next.environment)) return {};
+  const bool has_swaps = !devices().exit && primary_.serves_http() && debts.has_made_swaps();
+  const bool would_be_owed =
+      has_swaps && (!is_settled() || (!primary_.owing_->known && !debts.is_excused(*primary_.owing_)));
+  if (progress_.stops_for || !(would_be_owed || debts.would_hold(next))) return {};
+  return fail(Errc::conflict, reason::kOlderHost, "the VM was left as it is, because {}", kTooEarlyToHold);
+}
+
+// A copy's memory may hold work that its original has done, which its program could save or answer as it
+// ends. So it needs an operator's acceptance even for that, and `--kill` drops it unseen.
+bool Restart::may_run_to_end() const {
+  const bool is_unstarted_copy = lineage::awaits_start(devices()) && !lineage::is_drill(devices());
+  return !call_hold::in(devices()) && !(is_unstarted_copy && progress_.kills);
+}
+
 void Restart::step(Answering& state) {
   if (progress_.stops_for) return become(Judging{});  // It has had its SIGTERM.
   for (const std::string& outlet : devices().outlets)
@@ -235,6 +263,7 @@ void Restart::step(Judging& state) {
   if (!devices().exit && p.serves_http() && p.debts_.has_made_swaps() && !p.knows_owing()) return;
   if (state.drains_since && !is_settled()) return become(Draining{*state.drains_since});
   if (const Result<> allowed = may_end_program(); !allowed) return settle(allowed, false);
+  if (const Result<> allowed = may_leave_debts(); !allowed) return settle(allowed, false);
   if (const Result<> allowed = check_outlets(); !allowed) return settle(allowed);
   if (progress_.brings_files && !with_) {
     if (now() - since_ >= kAwaitRepeat) settle(fail(Errc::unavailable, "the VM's primary changed"), false);
@@ -247,7 +276,8 @@ void Restart::step(Judging& state) {
       old && !old->kept() && old->program.sha256 == progress_.next.program.sha256)
     old->executable = progress_.next.executable;
   if (!progress_.stops_for) progress_.old_exit = devices().exit;
-  progress_.was_busy = p.serves_http() && p.debts_.has_made_swaps();
+  // A program that is held for debts has not begun, so it has nothing to save.
+  if (!may_run_to_end() || p.debts_.holds_program()) progress_.grace = {};
   // The next machine sends SIGTERM, and is not given the requests that this one has yet to take.
   p.take_back_requests();
   if (devices().exit || p.is_let_run() || progress_.grace == Duration{}) return enter(stopping);
@@ -297,15 +327,16 @@ void Restart::step(Stopping& state) {
         "`keel vm start`{}; one with `--kill` ends that program instead",
         progress_.brings_files ? ", unless the VM changes host first" : ""));
   }
-  // The grace stands still while an outlet is silent. Later silences do not count, or a program could swap
-  // its way out of ending.
-  if (wait_ == Wait::outlet && p.started_ && heard_outlet_ - since_ < progress_.grace)
+  // The grace stands still while an outlet is silent. It is so only a moment after its latest answer, so no
+  // program can swap its way out of ending.
+  if (wait_ == Wait::outlet && p.started_) {
     *p.started_ += now() - std::max(looked_at, *p.started_);
+    if (state.drains_since) *state.drains_since += now() - looked_at;
+  }
   if (!devices().exit) {
     if (!work_.kill && !at_once) {
       if (!is_overdue(progress_.grace)) return;
-      // Not every old kernel honours the hold, so its program could keep an outlet silent for ever.
-      if (!state.drains_since || (wait_ == Wait::outlet && p.vitals_.owing.known)) state.drains_since = now();
+      if (!state.drains_since) state.drains_since = now();
       if (wait_ == Wait::outlet ||
           (p.serves_http() && !looks_settled() && now() - *state.drains_since < progress_.finish_within))
         return;
@@ -315,6 +346,9 @@ void Restart::step(Stopping& state) {
       return;
   }
   if (!p.has_collected_debts()) return;
+  if (needs_hold_too_early(progress_.next.program))
+    return settle(fail(Errc::conflict, "the old program has ended, and no other was loaded, because {}",
+                       kTooEarlyToHold));
   // It may have finished only now.
   if (const auto& old = progress_.before.current;
       progress_.once && old && repeats_work(progress_.next, *old)) {

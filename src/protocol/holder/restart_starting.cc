@@ -130,7 +130,6 @@ void Restart::step(Starting&) {
   if (!why->empty())
     return fall_back(
         with_last_words("the new program " + *why, without_secrets(devices().console, devices())));
-  if (declared::reconciles(progress_.next.program.environment)) primary_.debts_.lift_hold();
   settle({});
 }
 
@@ -157,6 +156,7 @@ void Restart::step(Failed& state) {
   if (!old || !old->kept())
     return lost("an earlier release of Keel loaded it, so the cluster has no copy of it");
   if (!primary_.may_install()) return;
+  if (needs_hold_too_early(old->program)) return lost(std::string(kTooEarlyToHold));
   const ImageSizes sizes = primary_.guest_sizes();
   if (!state.old_release) {
     return load(*old, sizes, [&state, &old, sizes, lost](const Result<Bytes>& image) {

@@ -139,6 +139,15 @@ void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRe
   });
 }
 
+void Node::delete_settled(const std::string& name, GoalChange change, Callback<VmRecord> done) {
+  Primary* primary = if_leased(parts_->primary(name));
+  if (primary == nullptr) return done(not_yet());
+  const auto fencing = [this, name](GoalChange any, Callback<VmRecord> changed) {
+    change_goal(name, std::move(any), std::move(changed), /*fences=*/true);
+  };
+  primary->deletion(fencing).add(std::move(change), std::move(done));
+}
+
 void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
                   Surveys::Done done, bool when_held) {
   parts_->surveys.start(hosts, only_vm, wait, std::move(done), when_held);

@@ -57,6 +57,7 @@ Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
       heartbeats(context, vms, lives),
       ticked_at_(context.now()) {
   context.directory.on_change = [this](const std::string& name) { on_record(name); };
+  context.ask_about = std::bind_front(&Parts::ask_about, this);
   for (RecoveredReplica& replica : recovered.replicas) add_vm(std::move(replica));
 }
 

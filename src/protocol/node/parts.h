@@ -30,6 +30,7 @@ class Node::Parts {
   }
   // `old` is the tombstone under its name, or else has only the floor as its generation.
   void create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done);
+  void ask_about(const std::string& vm, const std::function<void(std::optional<VmStatus>)>& done);
   Vm* find(VmId id) const;
   Primary* primary(const std::string& name) const;
   Primary* primary(VmId id) const;

@@ -32,6 +32,17 @@ OwedRecord record_of(Memory& memory, const OwedEntry& entry) {
   return record;
 }
 
+void send_consumed(Guest& guest) {
+  const uint64_t table = guest.state.owed_table + sizeof(OwedTable);
+  if (object_at<uint64_t>(guest.memory, table) != ConsumedTable::kMark) return;
+  // One word at a time, since the kernel may never have touched the table's later pages.
+  for (uint64_t slot = offsetof(ConsumedTable, entries); slot < sizeof(ConsumedTable); slot += sizeof slot) {
+    const uint64_t address = object_at<uint64_t>(guest.memory, table + slot).value_or(0);
+    if (const auto entry = object_at<OwedEntry>(guest.memory, address))
+      guest.link.send_owed(record_of(guest.memory, *entry));
+  }
+}
+
 }  // namespace
 
 OwingFrame read_owing(Guest& guest) {
@@ -67,6 +78,7 @@ void send_owed_list(Guest& guest) {
     }
   }
   guest.link.send_unlisted(unlisted);
+  send_consumed(guest);
 }
 
 int64_t next_inherited(uint64_t after, OwedRecord& out) {

@@ -156,7 +156,11 @@ class Client final : public SocketServer {
     body_.capacity() < reader.message().body.capacity() && body_.empty() ? body_ = reader.take_body()
                                                                          : body_ += reader.take_body();
     if (progress == Progress::complete) {
-      if (!take_request(reader.message())) return 0;
+      if (!take_request(reader.message())) {
+        held_back_.emplace();
+        return 0;
+      }
+      held_back_.reset();
       reader_ = HttpReader<true>(most_body_bytes());
       std::string().swap(body_);
       body_taken_ = 0;
@@ -250,6 +254,7 @@ class Client final : public SocketServer {
   bool closed_ = false;   // And it has sent its last.
   bool full_ = false;     // The program may have found no room to write, and has yet to be woken.
   Watch room_;            // In a book's queue while a form waits for that.
+  std::optional<owed::HeldBack> held_back_;  // Until that form has been written.
   Watch asleep_;
   std::list<Answer> unanswered_;
   std::optional<Reaction> decision_;  // Of the first of those.

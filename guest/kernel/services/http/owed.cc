@@ -20,6 +20,8 @@ using vm::KernelCall;
 constexpr size_t kMemoryForEach = 16 * KiB;
 constexpr size_t kNamesForEach = 4;  // Of those that are only counted.
 
+constexpr size_t kLeastConsumed = 64;
+
 // It is well within the 5 s for which a restart waits.
 constexpr int64_t kTimeInDoubt = 2 * kSecond;
 
@@ -38,19 +40,32 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   int reader = 0;
   uint64_t readers_process = 0;  // Its serial.
   int64_t doubted_until = 0;
+  size_t slot = 0;  // In `consumed`, once it is there.
 
   Name name() const { return {shown.swap.outlet, shown.swap.number}; }
 };
 using Entries = boost::intrusive::list<Entry, SizeNotKept>;
 
-vm::OwedTable table;
+using Node = std::map<Name, Entry>::node_type;
+
+struct {
+  vm::OwedTable owed;
+  vm::ConsumedTable consumed;
+} tables;
+vm::OwedTable& table = tables.owed;
 bool table_is_shown = false;
-std::map<Name, Entry> entries, set_aside;
+std::map<Name, Entry> entries;
 Entry* newest = nullptr;
 uint64_t serials = 0;
-Entries unread, read, doubted;  // The oldest first.
-size_t decided = 0;             // In those.
-std::deque<Name> counted;       // The latest in `table.unread`.
+Entries unread, read, doubted;               // The oldest first.
+size_t decided = 0;                          // In those.
+std::deque<Name> counted;                    // The latest in `table.unread`.
+std::array<Node, kMostOwedListed> consumed;  // A ring, of which the slots between these counts are in use.
+uint64_t forgotten_count = 0, consumed_count = 0;
+Entries set_aside;  // Of those.
+bool memory_is_short = false;
+size_t writers_held_back = 0;
+bool has_left_a_call = false;
 bool has_dropped_a_response = false;
 bool said_owed = false;
 
@@ -82,7 +97,7 @@ void note_consumed(const Entry& entry) {
 }
 
 void drop_those_set_aside() {
-  for (const auto& [name, entry] : set_aside) note_consumed(entry);
+  for (const Entry& entry : set_aside) note_consumed(entry);
   set_aside.clear();
 }
 
@@ -98,13 +113,16 @@ void move_to(Stage stage, Entry& entry) {
   tell_older_host();
 }
 
+// In the order of serials, since one that is owed again keeps its own.
 void link(Entry& entry) {
-  entry.shown.older = table.newest_entry;
-  entry.shown.swap.serial = ++serials;
   entry.newer = nullptr;
-  entry.older = std::exchange(newest, &entry);
+  for (entry.older = newest;
+       entry.older != nullptr && entry.older->shown.swap.serial > entry.shown.swap.serial;)
+    entry.newer = std::exchange(entry.older, entry.older->older);
+  entry.shown.older = entry.older != nullptr ? as_word(&entry.older->shown) : 0;
   if (entry.older != nullptr) entry.older->newer = &entry;
-  publish(table.newest_entry, as_word(&entry.shown));
+  (entry.newer != nullptr ? entry.newer->older : newest) = &entry;
+  publish(entry.newer != nullptr ? entry.newer->shown.older : table.newest_entry, as_word(&entry.shown));
 }
 
 Entry& add_entry(Name name, std::string_view key, std::string_view value, SwapVerdict verdict,
@@ -119,6 +137,7 @@ Entry& add_entry(Name name, std::string_view key, std::string_view value, SwapVe
                           .verdict = static_cast<uint32_t>(verdict),
                           .key_size = static_cast<uint32_t>(key.size()),
                           .value_size = static_cast<uint32_t>(value.size())}};
+  entry.shown.swap.serial = ++serials;
   link(entry);
   return entry;
 }
@@ -151,6 +170,23 @@ bool take_from_count(Name name) {
   return true;
 }
 
+void forget_oldest_consumed() {
+  const size_t slot = forgotten_count++ % consumed.size();
+  publish(tables.consumed.entries.at(slot), 0);
+  if (const Node oldest = std::move(consumed.at(slot)); oldest && oldest.mapped().is_linked())
+    note_consumed(oldest.mapped());
+}
+
+// It takes no more memory than the entry had, and gives some back while that is short.
+void keep_as_consumed(Entry& entry) {
+  static const size_t kMost = std::min<size_t>(consumed.size(), keel_memory_size() / kMemoryForEach);
+  const size_t most = memory_is_short ? kLeastConsumed : kMost;
+  while (consumed_count - forgotten_count >= most) forget_oldest_consumed();
+  entry.slot = consumed_count++ % consumed.size();
+  publish(tables.consumed.entries.at(entry.slot), as_word(&entry.shown));
+  consumed.at(entry.slot) = take_out(entry);
+}
+
 // Those that have been read go first, since a program that is merely busy loses nothing by that.
 void count_instead_of_listing(bool may_grow) {
   while (decided > (may_grow ? most_decided() : kMostOwedListed)) {
@@ -167,11 +203,11 @@ void consume(bool whatever_the_reader_did) {
     Entry& entry = *next++;
     if (!whatever_the_reader_did && !entry.reader_went_on) continue;
     const Thread* reader = find_thread(entry.reader);
-    auto consumed = take_out(entry);
+    keep_as_consumed(entry);
     if (!has_taken_term() && reader != nullptr && reader->parked) {
-      set_aside.insert(std::move(consumed));
+      set_aside.push_back(entry);
     } else {
-      note_consumed(consumed.mapped());
+      note_consumed(entry);
     }
   }
   if (whatever_the_reader_did) table.read = {};
@@ -186,14 +222,24 @@ void owe_again(Entry& entry) {
 
 void owe_those_set_aside(const Process& reader) {
   for (auto next = set_aside.begin(); next != set_aside.end();) {
-    const auto one = next++;
-    if (one->second.readers_process != reader.serial) continue;
-    Entry& entry = entries.insert(set_aside.extract(one)).position->second;
+    Entry& entry = *next++;
+    if (entry.readers_process != reader.serial) continue;
+    entries.insert(std::move(consumed.at(entry.slot)));
     entry.stage = Stage::open;
     link(entry);
-    table.last_serial = serials;
+    publish(tables.consumed.entries.at(entry.slot), 0);
     owe_again(entry);
   }
+}
+
+bool is_same_call(const Entry& one, const Entry& other) {
+  return one.name().outlet == other.name().outlet && one.text == other.text;
+}
+
+bool equals_one_that_was_read(const Entry& call) {
+  const auto equals = std::bind_front(is_same_call, std::cref(call));
+  return std::ranges::any_of(read, equals) || std::ranges::any_of(doubted, equals) ||
+         std::ranges::any_of(consumed, [&](const Node& node) { return node && equals(node.mapped()); });
 }
 
 void end_doubts(int64_t time) {
@@ -226,14 +272,16 @@ void on_process_end(const Process& process, Ending ending) {
 }
 
 void on_all_blocked(bool blocked) {
-  if (blocked) consume(!has_taken_term());
+  const bool is_idle = blocked && writers_held_back == 0;
+  if (is_idle) consume(!has_taken_term());
   while (blocked && all_blocked().release_one()) continue;
-  publish(table.blocked, blocked ? 1 : 0);
+  publish(table.blocked, is_idle ? 1 : 0);
 }
 
 }  // namespace
 
 void start() {
+  tables.consumed.mark = vm::ConsumedTable::kMark;
   show_table();
   thread_watcher = {.stopped = on_thread_stopped,
                     .unparked = drop_those_set_aside,
@@ -272,20 +320,27 @@ void withdraw(Name name) {
 uint64_t add_call(Name name, std::string_view first_line, std::string_view body) {
   drop_those_set_aside();
   add_entry(name, first_line.substr(0, limits::kKey), body, SwapVerdict::open, 0).is_call = true;
+  if (has_left_a_call && !has_dropped_a_response)
+    has_dropped_a_response = equals_one_that_was_read(entries.at(name));
   return serials;
 }
 
 void note_attention(Name name, bool attended) {
   if (Entry* entry = find(name)) entry->unattended = !attended;
+  has_left_a_call = has_left_a_call || !attended;
   tell_host(name, attended ? CallStep::attended : CallStep::unattended);
 }
 
 bool looks_like_a_retry(Name name) {
   const Entry& retry = entries.at(name);
-  return std::ranges::any_of(entries, [&](const auto& other) {
-    return other.second.unattended && other.first.outlet == name.outlet && other.second.text == retry.text;
-  });
+  return equals_one_that_was_read(retry) || std::ranges::any_of(entries, [&](const auto& other) {
+           return other.second.unattended && is_same_call(other.second, retry);
+         });
 }
+
+HeldBack::HeldBack() { ++writers_held_back; }
+
+HeldBack::~HeldBack() { --writers_held_back; }
 
 WaitQueue& all_blocked() {
   static WaitQueue queue;
@@ -293,6 +348,7 @@ WaitQueue& all_blocked() {
 }
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
+  memory_is_short = !may_grow;
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::open) return;
   entry->shown.swap.verdict = static_cast<uint32_t>(verdict);

@@ -8,6 +8,8 @@
 // - Once the program has taken a SIGTERM, the reader must also have gone on, to end or to block elsewhere.
 // - Before that, an outcome whose reader is parked is consumed, but *set aside* until any thread is unparked
 //   or a form is written. If the program exits with an error first, it is owed again.
+//
+// The latest that were consumed are kept too, since nothing shows whether the program has recorded them.
 #pragma once
 
 #include <keel/guest.h>
@@ -40,8 +42,17 @@ void withdraw(Name name);  // If it is owed.
 uint64_t add_call(Name name, std::string_view first_line, std::string_view body);
 // Tells the host whether the call's caller is still there for its response.
 void note_attention(Name name, bool attended);
-bool looks_like_a_retry(Name name);  // Of a call that is owed and unattended.
+bool looks_like_a_retry(Name name);  // Of a call that is unattended, or was read lately.
 WaitQueue& all_blocked();            // A watch leaves it as it is woken.
+
+// While there is one, the program is not idle, whatever its threads do: a writer that the kernel keeps
+// waiting may be between two swaps of one transfer.
+struct HeldBack {
+  HeldBack();
+  HeldBack(const HeldBack&) = delete;
+  HeldBack& operator=(const HeldBack&) = delete;
+  ~HeldBack();
+};
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);
 void note_read(Name name);  // By the current thread.

@@ -166,6 +166,35 @@ TEST(Owed, OnceAProgramHasDroppedAResponseThoseThatItClosesOnStayOwedForAWhile) 
   EXPECT_THAT(vm.owed(), IsEmpty());
 }
 
+TEST(Owed, AWriterThatIsHeldBackIsNotIdleAndHasConsumedNothing) {
+  Caller vm({"open", "post=1", "read", "nonblocking", "post=2", "await-room"});
+  vm.await_block();
+  vm.machine->hold_swaps(true);
+  vm.decide(1);
+  vm.await("must wait");
+  ASSERT_TRUE(vm.run_until([&] { return vm.machine->is_idle(); }));
+  EXPECT_FALSE(vm.owing().blocked);
+  EXPECT_THAT(vm.owed(), ElementsAre(1));
+}
+
+TEST(Owed, TheLatestThatWereConsumedAreKept) {
+  Caller vm({"open", "post=7", "read", "close", "sleep=1", "abort"});
+  vm.decide(1);
+  ASSERT_THAT(vm.owed_at_end(), IsEmpty());
+  EXPECT_THAT(vm.owing().list->consumed, ElementsAre(testing::Field(&OwedSwap::key, "k7")));
+}
+
+TEST(Owed, OneThatIsOwedAgainKeepsItsSerial) {
+  Caller vm(
+      {"open", "post=2", "thread", "open", "post=1", "read", "park", "end", "read", "sleep=1", "exit=1"});
+  vm.decide(2);
+  vm.await("200 OK");
+  vm.await_block();
+  vm.decide(1);
+  EXPECT_THAT(vm.owed_at_end(), ElementsAre(1));
+  EXPECT_EQ(vm.owing().newest, 2);
+}
+
 TEST(Owed, WhatIsReadStaysOwedWhileAnyThreadRuns) {
   Caller vm({"thread", "spin", "end", "open", "post=1", "read", "sleep=50", "say=done"});
   vm.decide(1);

@@ -1,0 +1,16 @@
+# A program was killed while it waited for an outlet
+
+**Found by** a tester (a model). Cases: `a-waiting-call-uses-up-the-grace`, `restart-kills-a-program-that-waits-for-an-https-bank`,
+`a-slow-banks-silence-uses-up-the-grace`, `restart-holds-back-the-closing-swaps`.
+
+**How it showed.** A service that makes its confirmed payments at SIGTERM lost most of them, and the restart exited with 0.
+
+**Cause.** The grace stood still only for swaps, and only for a silence that began within it. Swaps were also held back for a second after SIGTERM.
+
+**Fix.** The grace stands still whenever `pending_outputs` has an outlet that is awaited, and nothing is held back during it. An outlet is silent only
+0.4 s after its latest answer, so a program that ignores SIGTERM still uses its grace up. Two VMs that call each other as they close could then wait
+for each other for ever. So a restart shows that it is about to end its program, asks its callees, and goes on serving while one of them is ending.
+
+**Cost.** A restart waits for as long as a bank or a callee is away, unless another with `--finish-within` takes its place.
+
+**Test.** tests/test_pending_output.py.

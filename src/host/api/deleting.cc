@@ -1,0 +1,80 @@
+#include "host/api/deleting.h"
+
+#include "host/api/forward.h"
+#include "host/api/hostname_routes.h"
+#include "host/api/overview.h"
+#include "host/api/vm_view.h"
+#include "host/backups.h"
+#include "protocol/holder/deletion.h"
+
+namespace keel::host {
+namespace {
+
+using Change = Deletion::Change;
+
+Change if_wanted(const Exchange& exchange, const Change& change) {
+  return [exchange, change](const VmRecord& record) {
+    return exchange.still_wanted().and_then([&] { return change(record); });
+  };
+}
+
+Callback<VmRecord> tidy_up_and_reply(const Services& services, const Exchange& exchange) {
+  return exchange.then([&services, exchange](const VmRecord& record) {
+    // Its own hosts do this too, but they may all be lost.
+    if (services.backups != nullptr) services.backups->deleted(record.name, record.id);
+    release_hostnames(services, record.id, [exchange, record] { exchange.reply(record_json(record)); });
+  });
+}
+
+void delete_at_once(const Services& services, const Exchange& exchange, const Change& change) {
+  services.node.change_goal(exchange.names().vm, if_wanted(exchange, change),
+                            tidy_up_and_reply(services, exchange), /*fences=*/true);
+}
+
+void delete_on_holder(const Services& services, const Exchange& original, const Change& change) {
+  on_holder(services, original, [&services, change](const Exchange& exchange) {
+    services.node.delete_settled(exchange.names().vm, if_wanted(exchange, change),
+                                 while_holding(services, tidy_up_and_reply(services, exchange)));
+  });
+}
+
+// A holder of 0.5.0 would delete the VM unasked, and cannot seal it. So its report has to do.
+void delete_beside_older_hosts(const Services& services, const Exchange& exchange, const Change& change) {
+  gather_vm(services, exchange, [&services, exchange, change](const Overview& overview) {
+    const std::vector<VmView> views = view_vms(overview);
+    const VmStatus* status = views.empty() ? nullptr : views.front().status;
+    if (status != nullptr && status->pending) return delete_on_holder(services, exchange, change);
+    const std::string& vm = exchange.names().vm;
+    if (status == nullptr || status->state == VmState::paused || status->state == VmState::starting)
+      return exchange.refuse(
+          would_lose_output(vm, "has no primary to say whether any output is pending", "Wait"));
+    if (status->swaps_issued > status->swaps_answered ||
+        status->open_calls + status->calls_in_doubt + status->owed_swaps > 0)
+      return exchange.refuse(
+          would_lose_output(vm, "has swaps or calls that are open, owed or in doubt", "See `keel vm show`"));
+    delete_at_once(services, exchange, change);
+  });
+}
+
+}  // namespace
+
+void delete_vm(const Services& services, const Exchange& exchange, const Change& change) {
+  const Result<bool> accepts_loss = exchange.flag("accept_loss");
+  if (!accepts_loss) return exchange.refuse(accepts_loss.error());
+  if (*accepts_loss) return delete_at_once(services, exchange, change);
+  // A request that is for another VM must not disturb this one.
+  services.node.read_record(
+      exchange.names().vm, [&services, exchange, change](const Result<VmRecord>& record) {
+        if (!record && record.error().code == Errc::not_found) {
+          // A repeat finishes what the first may have left undone.
+          return delete_at_once(services, exchange, [change, absent = record.error()](const VmRecord& now) {
+            return now.goal.deleted ? change(now) : tl::unexpected(absent);
+          });
+        }
+        if (const Result<Goal> goal = record.and_then(change); !goal) return exchange.refuse(goal.error());
+        (services.node.level() < kEighthLevel ? delete_beside_older_hosts : delete_on_holder)(
+            services, exchange, change);
+      });
+}
+
+}  // namespace keel::host

@@ -1,0 +1,63 @@
+#include "protocol/devices/debt_list.h"
+
+#include <ranges>
+
+#include "base/protobuf.h"
+
+namespace keel {
+
+KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
+KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
+            (8, value_size), (9, count), (10, unreported), (420, repeats), (421, excused));
+
+namespace {
+
+// Keys sort as ids do.
+std::string key_of(const Debt& debt) { return fmt::format("{:016x}", debt.id); }
+
+}  // namespace
+
+void DebtList::recall() {
+  const Extensions& all = journal_.state().extensions;
+  entries_.clear();
+  for (const auto& [key, value] :
+       std::ranges::subrange(all.lower_bound({kind_, ""}), all.lower_bound({kind_ + 1, ""}))) {
+    if (Result<Debt> debt = protobuf::decode<Debt>(Bytes(std::string(value))))
+      entries_.push_back(std::move(*debt));
+  }
+}
+
+void DebtList::append(std::vector<Debt> debts) {
+  for (Debt& debt : debts) record(entries_.emplace_back(std::move(debt)));
+  if (entries_.size() <= kMostOwedListed + 1) return;
+  Debt rest;
+  for (; entries_.size() > kMostOwedListed; drop_first()) {
+    const Debt& first = entries_.front();
+    rest = {.id = first.id,
+            .count = rest.count + first.swaps(),
+            .unreported = rest.unreported || first.unreported};
+  }
+  record(entries_.emplace_front(std::move(rest)));
+}
+
+void DebtList::decide(uint64_t id, SwapVerdict verdict) {
+  const auto debt = std::ranges::find(entries_, id, &Debt::id);
+  KEEL_ASSERT(debt != entries_.end());
+  debt->verdict = verdict;
+  record(*debt);
+}
+
+void DebtList::drop_through(uint64_t id) {
+  while (!entries_.empty() && entries_.front().id <= id) drop_first();
+}
+
+void DebtList::record(const Debt& debt) {
+  journal_.record(device::Extension{kind_, key_of(debt), protobuf::encode(debt)});
+}
+
+void DebtList::drop_first() {
+  journal_.record(device::Extension{kind_, key_of(entries_.front())});
+  entries_.pop_front();
+}
+
+}  // namespace keel

@@ -1,0 +1,49 @@
+// Entries of the owed list (debts.h), as a VM's state has them.
+#pragma once
+
+#include <deque>
+
+#include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/journal.h"
+
+namespace keel {
+
+struct Debt {
+  uint64_t id = 0;
+  std::string outlet;
+  uint64_t swap = 0;               // Its number in the outlet's stream, or 0 if that is not known.
+  std::optional<uint64_t> number;  // The program's own.
+  SwapVerdict verdict = SwapVerdict::open;
+  std::string key;
+  std::string value;  // Only its start.
+  uint32_t value_size = 0;
+  uint64_t count = 0;       // Not 0: the entry only stands for so many swaps.
+  bool unreported = false;  // Those were made under a kernel that cannot say which of them are owed.
+  uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
+  bool excused = false;     // It is unreported, and an operator answered for it before the program's restart.
+
+  uint64_t call() const { return repeats != 0 ? repeats : id; }
+  uint64_t swaps() const { return std::max<uint64_t>(count, 1); }
+};
+
+class DebtList {
+ public:
+  DebtList(Journal& journal, extension::Kind kind) : journal_(journal), kind_(kind) {}
+  void recall();
+
+  const std::deque<Debt>& entries() const { return entries_; }  // By rising id.
+  // Beyond kMostOwedListed, the oldest entries give way to one that counts them.
+  void append(std::vector<Debt> debts);
+  void decide(uint64_t id, SwapVerdict verdict);
+  void drop_through(uint64_t id);
+
+ private:
+  void record(const Debt& debt);
+  void drop_first();
+
+  Journal& journal_;
+  const extension::Kind kind_;
+  std::deque<Debt> entries_;
+};
+
+}  // namespace keel

@@ -1,0 +1,68 @@
+// Deletes a VM only if that drops nothing which it has yet to send or to learn.
+//
+// Invariants:
+// - The record is changed only while the guest is sealed: at rest, with all that it did committed, no output
+//   pending and nothing owed. The change names this holder's generation, so none lands on a later holder.
+// - The guest runs again only once that change can no longer land.
+//
+// The times here only decide how long it tries.
+#pragma once
+
+#include "base/lifetime.h"
+#include "base/time.h"
+#include "protocol/records/record.h"
+
+namespace keel {
+
+class Primary;
+
+class Deletion {
+ public:
+  using Change = std::function<Result<Goal>(const VmRecord&)>;
+  // As Node::change_goal, with `fences`.
+  using ChangeGoal = std::function<void(Change, Callback<VmRecord>)>;
+
+  Deletion(Primary& primary, ChangeGoal change_goal);
+
+  void add(Change change, Callback<VmRecord> done);  // `change` gives the deleted goal, or else refuses.
+  void advance(bool handing_over);
+  bool stops_guest() const { return stage_ != Stage::finishing && !is_over(); }
+  bool is_over() const { return stage_ == Stage::over; }
+
+ private:
+  enum class Stage : uint8_t {
+    finishing,  // New requests wait, and the guest runs.
+    judging,    // It is at rest, and its last swaps may yet be answered.
+    committing,
+    deleting,
+    undoing,  // A change may be on its way, until a later one has fenced it.
+    over,
+  };
+  struct Request {
+    Change change;
+    Callback<VmRecord> done;
+  };
+
+  bool looks_finished() const;
+  void judge();
+  Result<> check(bool with_present_debts) const;
+  void delete_record();
+  void undo();
+  void refuse(const Error& error);
+
+  Primary& primary_;
+  const ChangeGoal change_goal_;
+  const Time began_;
+  Stage stage_ = Stage::finishing;
+  std::vector<Request> requests_;
+  size_t changes_under_way_ = 0;
+  bool has_sent_change_ = false;
+  Time undo_at_ = kLongAgo;
+  Lifetime life_;
+};
+
+// Why a delete that has not accepted the loss is refused. `what` follows the VM's name.
+tl::unexpected<Error> would_lose_output(const std::string& vm, std::string_view what,
+                                        std::string_view remedy);
+
+}  // namespace keel

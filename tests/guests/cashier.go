@@ -1,0 +1,137 @@
+// A plain payment service. It pays by a swap, or by a call if $OUTLET names an outlet, with a key if $KEYED is set.
+// Each payment's name is the request's query, and is booked on the console and in /ledger.
+//
+//	/pay       pays, and then answers
+//	/queue     notes it in /queue, answers, and pays in the background. At its start it pays what /ledger lacks of those
+//	/note      only notes it there
+//	/keep      answers, and pays at SIGTERM
+//	/ponder    answers, pays, and books only an hour later
+//	/transfer  answers, and makes transfers of two payments each, for ever
+//	/health    pays first, if $HEALTH_PAYS is set
+//	/crash     exits with 1
+//
+// With $QUEUE_FIRST it listens only once its queue is paid. With $CLOSE_MS it gives up so long after SIGTERM.
+// With $SAVES_ONLY it leaves what it has kept in /queue, unpaid.
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"os/signal"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+var numbers atomic.Int64
+var queued sync.WaitGroup
+
+func send(name string) {
+	address := os.Getenv("KEEL_OUTLET_URL")
+	body := fmt.Sprintf("number=%d&key=%s@%d&value=%s", numbers.Add(1), name, time.Now().UnixNano(), name)
+	if outlet := os.Getenv("OUTLET"); outlet != "" {
+		address, body = address+"/"+outlet+"/credit", name
+	}
+	request, _ := http.NewRequest("POST", address, strings.NewReader(body))
+	if os.Getenv("KEYED") != "" {
+		request.Header.Set("Idempotency-Key", name)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil || response.StatusCode/100 != 2 {
+		log.Fatal(name, response, err)
+	}
+	io.Copy(io.Discard, response.Body)
+	response.Body.Close()
+}
+
+func add(path, name string) {
+	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+		fmt.Fprintln(file, name)
+		file.Close()
+	}
+}
+
+func book(name string) {
+	add("/ledger", name)
+	fmt.Println("booked", name)
+}
+
+func pay(name string) {
+	send(name)
+	book(name)
+}
+
+func payLater(name string) {
+	queued.Add(1)
+	go func() {
+		pay(name)
+		queued.Done()
+	}()
+}
+
+func main() {
+	fmt.Println("began")
+	kept := make(chan string, 100)
+	for path, action := range map[string]func(string){
+		"/pay":    pay,
+		"/credit": func(string) {},
+		"/note":   func(name string) { add("/queue", name) },
+		"/queue":  func(name string) { add("/queue", name); payLater(name) },
+		"/keep":   func(name string) { kept <- name },
+		"/crash":  func(string) { os.Exit(1) },
+		"/ponder": func(name string) {
+			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
+		},
+		"/transfer": func(string) {
+			go func() {
+				for n := 0; ; n++ {
+					send(fmt.Sprint("debit-", n))
+					send(fmt.Sprint("credit-", n))
+					book(fmt.Sprint("debit-", n, " credit-", n))
+				}
+			}()
+		},
+		"/health": func(string) {
+			if os.Getenv("HEALTH_PAYS") != "" {
+				pay(fmt.Sprint("health-", time.Now().UnixNano()))
+			}
+		},
+	} {
+		action := action
+		http.HandleFunc(path, func(_ http.ResponseWriter, r *http.Request) { action(r.URL.RawQuery) })
+	}
+	terms := make(chan os.Signal, 1)
+	signal.Notify(terms, syscall.SIGTERM)
+	queue, _ := os.ReadFile("/queue")
+	ledger, _ := os.ReadFile("/ledger")
+	for _, name := range strings.Fields(string(queue)) {
+		if !strings.Contains(string(ledger), name+"\n") {
+			payLater(name)
+		}
+	}
+	if os.Getenv("QUEUE_FIRST") != "" {
+		queued.Wait()
+	}
+	server := &http.Server{Addr: ":8080"}
+	go server.ListenAndServe()
+
+	<-terms
+	fmt.Println("closing")
+	if limit, err := time.ParseDuration(os.Getenv("CLOSE_MS") + "ms"); err == nil {
+		time.AfterFunc(limit, func() { os.Exit(1) })
+	}
+	server.Close()
+	for len(kept) > 0 {
+		name := <-kept
+		add("/queue", name)
+		if os.Getenv("SAVES_ONLY") == "" {
+			pay(name)
+		}
+	}
+	queued.Wait()
+}

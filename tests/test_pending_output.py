@@ -1,0 +1,154 @@
+"""Every guard, against every kind of output whose receiver is silent."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from cashier import Cashier, root  # noqa: F401
+from harness import wait_for
+from https_receiver import Gate, Receiver, reconfigure
+from test_apply import write_vms
+from test_owed_swaps import owed
+from test_restart import REFUSED, keel
+from test_waiting_work import stalled_bank
+
+UNKNOWN = 5
+KINDS = {"swap": {}, "keyed call": {"OUTLET": "keyed", "KEYED": "1"}, "keyless call": {"OUTLET": "plain"},
+         "call to a VM": {"OUTLET": "ledger"}}
+
+
+def add_vm_outlets(c, *names):
+    reconfigure(c, "".join(f'[outlets.{name}]\nkind = "vm"\nvm = "{name}"\n' for name in names))
+
+
+class Payer(Cashier):
+    def __init__(self, c, folder, receiver, env):
+        super().__init__(c)
+        self.folder, self.receiver, self.env = folder, receiver, env
+        self.outlet = env.get("OUTLET", "default")
+        if self.outlet == "ledger":
+            Cashier(c, "ledger").create(folder)
+            add_vm_outlets(c, "ledger")
+        self.create(folder, "--outlet", self.outlet, *(f"--env={name}={env[name]}" for name in env))
+
+    @contextmanager
+    def silence(self):
+        if self.outlet == "default":
+            with stalled_bank(self.c):
+                yield
+        elif self.outlet == "ledger":
+            self.c.keel("vm", "stop", "ledger")
+            try:
+                yield
+            finally:
+                self.c.keel("vm", "start", "ledger")
+        else:
+            gate = Gate()
+            self.receiver.scripts["/v1/credit"] = [gate] * 100
+            try:
+                yield
+            finally:
+                gate.open()
+
+    def await_output(self):
+        self.wait(lambda vm: vm["swaps_issued"] > vm["swaps_answered"] or vm["open_calls"])
+
+    def declare(self, directory, name, **keys):
+        return write_vms(directory, name=name, root=str(self.folder), program="/cashier", disk=64, memory=128,
+                         http=8080, outlets=[self.outlet], **keys)
+
+
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
+
+
+@pytest.fixture(params=KINDS)
+def till(request, c, root, tmp_path_factory):  # noqa: F811
+    with Receiver(c, tmp_path_factory.mktemp("receiver")) as receiver:
+        yield Payer(c, root, receiver.add_outlets(), KINDS[request.param])
+
+
+def test_no_delete_prune_or_restart_drops_it_and_the_status_names_it(c, till, tmp_path):
+    with till.silence():
+        till.ask("/queue?alice")
+        till.await_output()
+        answer = c.call("DELETE", "/v1/vms/till", patience=30)
+        assert (answer.status, json.loads(answer.body).get("reason")) == (409, "output_pending")
+        prune = ["apply", till.declare(tmp_path, "other"), "--yes", "--watch=0", "--prune=name=till"]
+        for command in (["vm", "delete", "till"], prune):
+            refused = keel(c, *command)
+            assert refused.returncode == REFUSED and "--accept-loss" in refused.stderr
+        assert till.refusal() == "swaps_owed"
+        [pending] = c.vm("till")["pending_outputs"]
+        assert (pending["outlet"], pending["open_swaps"] + pending["open_calls"]) == (till.outlet, 1)
+        assert pending["awaited"]
+        wait_for(lambda: any(one.get("vm") == "till" for one in c.keel("status")["problems"]), "the status")
+        till.ask("/health")
+    till.await_console("booked alice")
+    c.keel("vm", "delete", "till")
+
+
+def test_a_crash_leaves_it_owed_and_the_next_program_held(c, till):
+    with till.silence():
+        till.ask("/queue?alice")
+        till.await_output()
+        till.crash()
+        assert till.refusal() == "held"
+    wait_for(lambda: [swap["outcome"] for swap in owed(c, "till")["swaps"]] == ["made"], "its outcome")
+    assert keel(c, "vm", "delete", "till").returncode == REFUSED
+    c.keel("vm", "delete", "till", "--accept-loss")
+
+
+def test_the_grace_stands_still_for_it(till):
+    for name in ("alice", "bob"):
+        till.ask(f"/keep?{name}")
+    with ThreadPoolExecutor() as pool, till.silence():
+        restart = pool.submit(till.restart, "--grace", 3, "--timeout", 90)
+        till.await_output()
+        time.sleep(10)  # The grace, and the 5 s for which a program that is owed outcomes is spared.
+    assert (restart.result().returncode, till.booked()) == (0, ["alice", "bob"])
+
+
+def test_a_rollout_does_not_blame_its_release_for_it(c, till, tmp_path):
+    file = till.declare(tmp_path, "till", env=till.env | {"HEALTH_PAYS": "1"}, health="/health",
+                        start_within_s=8, up_after_s=0)
+    with till.silence():
+        rollout = keel(c, "apply", file, "--yes")
+    assert rollout.returncode == UNKNOWN and "waiting for an outlet" in rollout.stderr
+
+
+def test_a_later_silence_does_not_use_up_the_grace(c, root):  # noqa: F811
+    till = Cashier(c).create(root)
+    names = ["alice", "bob", "carol"]
+    for name in names:
+        till.ask(f"/keep?{name}")
+    c.bank("behave", reply_ms=[4000, 4001])
+    assert (till.restart("--grace", 3, "--timeout", 90).returncode, till.booked()) == (0, names)
+    assert "was killed" not in till.console()
+
+
+@pytest.mark.apart
+def test_closing_swaps_are_not_held_back(c, root):  # noqa: F811
+    till = Cashier(c).create(root, "--env", "CLOSE_MS=950")
+    till.ask("/pay?alice")
+    till.ask("/keep?bob")
+    assert till.restart().returncode == 0
+    assert "closing\nbooked bob\n" in till.console()
+
+
+def test_vms_that_call_each_other_as_they_close_end_in_turn(c, root):  # noqa: F811
+    add_vm_outlets(c, "east", "west")
+    tills = [Cashier(c, name).create(root, "--outlet", other, "--env", f"OUTLET={other}")
+             for name, other in (("east", "west"), ("west", "east"))]
+    names = [f"payment-{n}" for n in range(50)]
+    for one in tills:
+        for name in names:
+            one.ask(f"/keep?{name}")
+    with ThreadPoolExecutor() as pool:
+        restarts = list(pool.map(lambda one: one.restart("--up-after", 0), tills))
+    assert [(done.returncode, done.stderr) for done in restarts if done.returncode] == []
+    assert [one.booked() for one in tills] == [names, names]
