@@ -34,7 +34,7 @@ Result<> read_on(const storage::ImageReader& reader, const ImageSizes& sizes, Cu
   };
   while (!cursor.at_end() && patches.size() < most_pages * kPageSize) {
     const Space space = kSpaces.at(cursor.space);
-    const uint32_t end = sizes.pages(space);
+    const uint32_t end = sizes.page_at(space, sizes.pages(space));
     if (cursor.page < end) cursor.page = reader.next_used(space, cursor.page);
     if (cursor.page >= end) {
       cursor = {cursor.space + 1};

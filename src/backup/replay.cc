@@ -16,8 +16,6 @@ constexpr uint64_t kBytesAhead = 32 * MiB;
 
 using PageBytes = std::array<char, kPageSize>;
 
-off_t offset_of(uint32_t page) { return static_cast<off_t>(page * kPageSize); }
-
 tl::unexpected<Error> io_error() {
   return fail(Errc::io, "cannot put the VM's images together on this machine: {}", std::strerror(errno));
 }
@@ -69,11 +67,12 @@ Result<> Replay::apply(const Patch& patch) {
   }
   const bool is_new = sums.insert_or_assign(page, sum).second;
   PageBytes content{};
-  if (kind == PatchKind::ranges && !is_new && pread(image, content.data(), kPageSize, offset_of(page)) < 0)
+  if (kind == PatchKind::ranges && !is_new &&
+      pread(image, content.data(), kPageSize, offset_of(space, page)) < 0)
     return io_error();
   apply_patch(patch, content.data());
   errno = ENOSPC;  // A short write sets none.
-  if (pwrite(image, content.data(), kPageSize, offset_of(page)) != kPageSize) return io_error();
+  if (pwrite(image, content.data(), kPageSize, offset_of(space, page)) != kPageSize) return io_error();
   return {};
 }
 
@@ -84,7 +83,7 @@ Result<> Replay::check(const PageVisitor& visit) const {
     std::ranges::sort(pages);
     for (const auto& [page, sum] : pages) {
       PageBytes content{};
-      if (pread(images_.at(index), content.data(), kPageSize, offset_of(page)) < 0) return io_error();
+      if (pread(images_.at(index), content.data(), kPageSize, offset_of(space, page)) < 0) return io_error();
       if (page_sum(content.data()) != sum) {
         return fail(Errc::corrupt, reason::kObjectDamaged, "page {} of the VM's {} fails its checksum", page,
                     std::array{"memory", "disk", "state"}.at(index));

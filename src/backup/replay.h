@@ -20,7 +20,8 @@ class Replay {
   using Files = std::array<int, kSpaces.size()>;
   using PageVisitor = std::function<void(Space space, uint32_t page, const char* content)>;
 
-  explicit Replay(Files images) : images_(images) {}  // Flat files, which hold only zeros at first.
+  // The files are flat, and hold only zeros at first.
+  Replay(Files images, ImageSizes sizes) : images_(images), sizes_(sizes) {}
 
   Result<> apply(std::string_view changes);
   // Checks each page against the sum that its author gave it, and visits those that are not zeros.
@@ -28,8 +29,12 @@ class Replay {
 
  private:
   Result<> apply(const Patch& patch);
+  off_t offset_of(Space space, uint32_t page) const {
+    return static_cast<off_t>(sizes_.place_of(space, page) * kPageSize);
+  }
 
   Files images_;
+  ImageSizes sizes_;
   std::array<boost::unordered_flat_map<uint32_t, uint64_t>, kSpaces.size()> sums_;  // Of the pages written.
 };
 

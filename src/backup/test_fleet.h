@@ -186,7 +186,7 @@ class Fleet {
   Result<> restore(const StoredObject& instant) const {
     const std::array files{Descriptor(memfd_create("", 0)), Descriptor(memfd_create("", 0)),
                            Descriptor(memfd_create("", 0))};
-    Replay replay({*files[0], *files[1], *files[2]});
+    Replay replay({*files[0], *files[1], *files[2]}, description.sizes);
     const auto chain = History::open(*store, kVm)->chain_to(instant);
     if (!chain) return pass_on(chain);
     for (const StoredObject& object : *chain) {

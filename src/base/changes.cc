@@ -150,7 +150,7 @@ bool valid_changes(std::string_view changes, const ImageSizes& sizes, Author aut
     const PatchHeader& header = patch->header;
     if (header.space > highest || !valid_payload(*patch)) return false;
     const bool allowed =
-        header.kind == PatchKind::clear ? author == Author::daemon : header.page < sizes.pages(header.space);
+        header.kind == PatchKind::clear ? author == Author::daemon : sizes.has(header.space, header.page);
     if (!allowed) return false;
   }
   return changes.empty();

@@ -31,10 +31,31 @@ struct ImageSizes {
   static constexpr uint32_t kConsolePages = 16 * MiB / kPageSize;
   static constexpr uint32_t kInboxPages = 256 * MiB / kPageSize;
   static constexpr uint32_t kFirstKeyPage = kStatePages + kShelfPages + kConsolePages + kInboxPages;
+  // The tables of the eighth level lie beyond a gap, into which the room for keys can grow.
+  static constexpr uint32_t kFirstFarPage = kFirstKeyPage + 16 * GiB / kPageSize;
+  static constexpr uint32_t kFarPages = 3584 * MiB / kPageSize;
 
-  uint32_t pages(Space space) const {
+  // A page's place is its number with the gap left out. A file that holds an image has each page there.
+  uint32_t pages(Space space) const { return near_pages(space) + (space == Space::state ? kFarPages : 0); }
+  uint32_t near_pages(Space space) const {
     return std::array{memory_pages, disk_pages, kFirstKeyPage + key_pages}[static_cast<size_t>(space)];
   }
+  static bool is_far(Space space, uint32_t page) {
+    return space == Space::state && page >= kFirstFarPage && page - kFirstFarPage < kFarPages;
+  }
+  bool has(Space space, uint32_t page) const { return page < near_pages(space) || is_far(space, page); }
+  uint32_t place_of(Space space, uint32_t page) const {
+    return is_far(space, page) ? page - kFirstFarPage + near_pages(space) : page;
+  }
+  uint32_t page_at(Space space, uint32_t place) const {
+    const uint32_t near = near_pages(space);
+    return space == Space::state && place >= near ? place - near + kFirstFarPage : place;
+  }
+  // How many pages follow one another from this place on.
+  uint32_t run_at(Space space, uint32_t place) const {
+    return (place < near_pages(space) ? near_pages(space) : pages(space)) - place;
+  }
+
   ImageSizes of_guest() const { return {memory_pages, disk_pages}; }
   bool operator==(const ImageSizes&) const = default;
 };

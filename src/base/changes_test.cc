@@ -123,5 +123,21 @@ TEST_F(Patches, GuestMayNotLeaveItsImagesOrClearThem) {
   EXPECT_TRUE(valid(write_clear_patch(out(), Space::memory), Author::daemon));
 }
 
+TEST(ImageSizes, PlacesLeaveOutTheGapBeforeTheFarPages) {
+  constexpr ImageSizes kWithKeys{10, 10, 5};
+  constexpr uint32_t kGap = ImageSizes::kFirstKeyPage + 5;
+  constexpr uint32_t kFar = ImageSizes::kFirstFarPage;
+  constexpr uint32_t kEnd = kFar + ImageSizes::kFarPages;
+  for (const uint32_t page : {kGap, kFar - 1, kEnd}) EXPECT_FALSE(kWithKeys.has(Space::state, page));
+  EXPECT_FALSE(kWithKeys.has(Space::disk, kFar));
+  for (const auto& [page, place] :
+       {std::pair{kGap - 1, kGap - 1}, {kFar, kGap}, {kEnd - 1, kWithKeys.pages(Space::state) - 1}}) {
+    EXPECT_TRUE(kWithKeys.has(Space::state, page));
+    EXPECT_EQ(kWithKeys.place_of(Space::state, page), place);
+    EXPECT_EQ(kWithKeys.page_at(Space::state, place), page);
+  }
+  EXPECT_EQ(kWithKeys.run_at(Space::state, kGap - 2), 2);
+}
+
 }  // namespace
 }  // namespace keel

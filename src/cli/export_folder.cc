@@ -23,7 +23,7 @@ constexpr std::array kSpaceNames{"memory", "disk", "state"};
 constexpr size_t kReadBytes = 1 * MiB;
 
 size_t index_of(Space space) { return static_cast<size_t>(space); }
-off_t offset_of(uint32_t page) { return static_cast<off_t>(page * kPageSize); }
+off_t offset_of(uint32_t place) { return static_cast<off_t>(place * kPageSize); }
 
 // A state image ends with its journal unless the shelf is in use, so that older releases can import it.
 off_t least_size(const ImageSizes& sizes, Space space) {
@@ -81,6 +81,7 @@ tl::unexpected<Error> ExportFolder::io_error() const {
 
 Result<> ExportFolder::create(const ImageSizes& sizes, Files files) {
   naming_ = files;
+  sizes_ = sizes;
   for (const Space space : kSpaces) {
     const int file = files == Files::named
                          ? ::open(image(space).c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600)
@@ -91,7 +92,9 @@ Result<> ExportFolder::create(const ImageSizes& sizes, Files files) {
 }
 
 Result<> ExportFolder::write(Space space, uint32_t page, const char* bytes) {
-  if (pwrite(*files_[index_of(space)], bytes, kPageSize, offset_of(page)) != kPageSize) return io_error();
+  if (pwrite(*files_[index_of(space)], bytes, kPageSize, offset_of(sizes_.place_of(space, page))) !=
+      kPageSize)
+    return io_error();
   note_written(space, page, bytes);
   return {};
 }
@@ -154,30 +157,32 @@ Result<Manifest> ExportFolder::open() {
                   size < due ? "cut short" : "damaged", size, due);
     }
   }
+  sizes_ = manifest->sizes();
   return manifest_ = *manifest;
 }
 
 Result<> ExportFolder::read(Space space, const PageVisitor& visit) const {
   const int file = *files_[index_of(space)];
-  const off_t end = offset_of(manifest_.sizes().pages(space));
+  const off_t end = offset_of(sizes_.pages(space));
   std::string buffer(kReadBytes, '\0');
   uint64_t digest = 0;
   for (off_t at = 0; at < end;) {
     at = lseek(file, at, SEEK_DATA);
     if (at < 0 && errno == ENXIO) break;
     if (at < 0) return io_error();
-    auto page = static_cast<uint32_t>(at / kPageSize);
+    auto place = static_cast<uint32_t>(at / kPageSize);
     const ssize_t count =
-        pread(file, buffer.data(), std::min<off_t>(kReadBytes, end - offset_of(page)), offset_of(page));
+        pread(file, buffer.data(), std::min<off_t>(kReadBytes, end - offset_of(place)), offset_of(place));
     if (count < 0) return io_error();
     if (count < offset_of(1)) break;  // It has shrunk since it was opened, which the digest will show.
     for (const char* bytes = buffer.data(); bytes + kPageSize <= buffer.data() + count;
-         bytes += kPageSize, ++page) {
+         bytes += kPageSize, ++place) {
       if (all_zeros(bytes)) continue;
+      const uint32_t page = sizes_.page_at(space, place);
       digest += digest_share(page, bytes);
       if (Result<> taken = visit(page, bytes); !taken) return taken;
     }
-    at = offset_of(page);
+    at = offset_of(place);
   }
   if (to_hex(digest) == manifest_.digests[index_of(space)]) return {};
   return fail(Errc::invalid, "{} is damaged: it does not match its digest in {}", image(space).string(),

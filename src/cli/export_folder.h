@@ -63,6 +63,7 @@ class ExportFolder {
   std::vector<Descriptor> files_;  // By Space.
   std::array<uint64_t, kSpaces.size()> digests_{};
   Manifest manifest_;
+  ImageSizes sizes_;
 };
 
 }  // namespace keel::cli

@@ -65,13 +65,15 @@ class Import {
     return {};
   }
 
-  // A host of 0.4.0 would not refuse it. The state decides, since that release's command may have saved it.
+  // An older host would not say what is wrong. The state decides, since an older command may have saved it.
   Result<> check_level() {
     const Result<Journal> journal = Journal::load(end_.state);
     if (!journal) return pass_on(journal);
     const uint64_t format = folder_.memory_format();
     if (!request_.drill && !needs_seventh_level(journal->state()) && !vm::is_paged(format)) return {};
-    const auto needed = format == vm::kForkedImageFormat ? kEighthLevel : kSeventhLevel;
+    const auto needed = format == vm::kForkedImageFormat || needs_eighth_level(journal->state())
+                            ? kEighthLevel
+                            : kSeventhLevel;
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");

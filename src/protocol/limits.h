@@ -51,8 +51,9 @@ inline constexpr size_t kCallHead = 16 * KiB;
 inline constexpr size_t kCallKey = 255;
 inline constexpr size_t kOpenCallBytes = 8 * MiB;
 inline constexpr size_t kOwedCalls = 16384;
-inline constexpr size_t kRememberedCalls = 1024;  // With the program's key, after it has had their outcomes.
-inline constexpr size_t kRememberedCallBytes = 4 * MiB;  // Of the responses of both.
+// Calls with the program's key keep their responses after it has had them, within these.
+inline constexpr size_t kRememberedCalls = 1024;
+inline constexpr size_t kRememberedCallBytes = 4 * MiB;
 
 inline constexpr size_t kConsole = 64 * KiB;  // Kept for each VM, and the most in one epoch.
 

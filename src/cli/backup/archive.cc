@@ -205,7 +205,7 @@ Result<ExportFolder> Archive::assemble(Backup& backup, const std::filesystem::pa
   const Manifest manifest = manifest_of(backup);
   ExportFolder images(folder);
   KEEL_TRY(images.create(manifest.sizes(), files));
-  backup::Replay replay(images.descriptors());
+  backup::Replay replay(images.descriptors(), manifest.sizes());
   size_t applied = 0;
   const Result<> read = read_each(backup.vm, *chain, [&](const backup::Contents& contents) {
     return replay.apply(contents.changes.view()).map([&] { ++applied; });

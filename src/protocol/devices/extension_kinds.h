@@ -57,6 +57,7 @@ enum Kind : uint32_t {
   kCallResponse = 282,
   kCallClock = 283,
   kCallHold = 284,
+  kCallKeyClock = 400,
   kCalled = 340,  // It has taken a call from another VM.
 
   // The console.

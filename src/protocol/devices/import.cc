@@ -78,6 +78,22 @@ bool needs_seventh_level(const DeviceState& state) {
                              [](const auto& each) { return is_of_seventh_level(each.first.first); });
 }
 
+bool needs_eighth_level(const DeviceEvent& event) {
+  const auto* marks = std::get_if<device::TableMarks>(&event);
+  return marks != nullptr && marks->table >= device::TableName::call_keys;
+}
+
+bool needs_eighth_level(const DeviceState& state) {
+  return std::ranges::any_of(state.tables, [](const auto& each) { return needs_eighth_level(each.second); });
+}
+
+bool has_far_pages(std::string_view changes) {
+  while (const auto patch = take_patch(changes)) {
+    if (ImageSizes::is_far(patch->header.space, patch->header.page)) return true;
+  }
+  return false;
+}
+
 Bytes awaiting_import() {
   Journal journal;
   journal.record(device::Import{0, true});

@@ -41,7 +41,7 @@ Bytes InboxTables::take_changes(CheckpointNumber number) {
 
 bool has_sound_tables(const DeviceState& state, ImageSizes sizes) {
   using enum Table::Name;
-  return std::ranges::all_of(std::array{names, replies, keys},
+  return std::ranges::all_of(std::array{names, replies, keys, call_keys, call_responses},
                              [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
          (!state.has_paged_clients() || PagedClients::would_fit(state));
 }

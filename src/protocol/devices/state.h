@@ -118,7 +118,8 @@ struct Salvaged {
 struct Filed {
   uint64_t ticket = 0;
 };
-enum class TableName : uint8_t { names, replies, keys };
+// Those from `call_keys` on are of the eighth level.
+enum class TableName : uint8_t { names, replies, keys, call_keys, call_responses };
 // Positions in a table's log.
 struct TableMarks {
   TableName table{};

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "protocol/devices/notes.h"
+#include "protocol/limits.h"
 #include "protocol/ports/store.h"
 
 namespace keel {
@@ -31,9 +32,15 @@ PageRange region_of(Table::Name name, ImageSizes sizes) {
   constexpr uint32_t kNames = Table::kBytesForNames / kPageSize;
   constexpr uint32_t kReplies = Table::kBytesForReplies / kPageSize;
   constexpr uint32_t kOpenKeys = Table::kBytesForOpenKeys / kPageSize;
-  if (name == Table::Name::names) return {Space::state, kFirst, kNames};
-  if (name == Table::Name::replies) return {Space::state, kFirst + kNames, kReplies};
-  return {Space::state, kFirst + kNames + kReplies, kOpenKeys + sizes.key_pages};
+  constexpr uint32_t kFar = ImageSizes::kFirstFarPage;
+  constexpr uint32_t kCallKeys = Table::kBytesForCallKeys / kPageSize;
+  static_assert(kFar >= ImageSizes::kFirstKeyPage + limits::kKeyRoom / kPageSize);
+  using enum Table::Name;
+  if (name == names) return {Space::state, kFirst, kNames};
+  if (name == replies) return {Space::state, kFirst + kNames, kReplies};
+  if (name == keys) return {Space::state, kFirst + kNames + kReplies, kOpenKeys + sizes.key_pages};
+  if (name == call_keys) return {Space::state, kFar, kCallKeys};
+  return {Space::state, kFar + kCallKeys, Table::kBytesForCallResponses / kPageSize};
 }
 
 std::string note_key(Table::Name name) { return std::to_string(static_cast<int>(name)); }

@@ -43,6 +43,10 @@ class Table {
   static constexpr size_t kBytesForReplies = 120 * MiB;
   static constexpr size_t kBytesForOpenKeys = 40 * MiB;
   static_assert(kBytesForNames + kBytesForReplies + kBytesForOpenKeys == ImageSizes::kInboxPages * kPageSize);
+  // And ImageSizes::kFarPages.
+  static constexpr size_t kBytesForCallKeys = 2304 * MiB;
+  static constexpr size_t kBytesForCallResponses = 1280 * MiB;
+  static_assert(kBytesForCallKeys + kBytesForCallResponses == ImageSizes::kFarPages * kPageSize);
 
   struct Entry {
     uint64_t position = 0;

@@ -33,7 +33,10 @@ struct CallRequest {
 struct CallTerms {
   std::string key_header;  // Empty if it has no keys.
   Duration key_lifetime{};
-  std::vector<uint32_t> final_statuses;  // Besides 2xx, those that are a call's outcome even after a resend.
+  std::vector<uint32_t> final_statuses;  // Besides 2xx and 303, those that end a call even after a resend.
+  std::vector<uint32_t>
+      no_effect_statuses;  // Besides 4xx, 307 and 308, those of an attempt that did nothing.
+  std::vector<std::string> varying_headers;  // Besides the usual ones, those in which a retry may differ.
 
   bool operator==(const CallTerms&) const = default;
 };

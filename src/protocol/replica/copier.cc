@@ -4,7 +4,7 @@ namespace keel {
 namespace {
 
 constexpr uint32_t kComparePages = 2048;
-// Every VM has half a GiB of state, nearly all of it unused, which would be most of a small VM's copy.
+// Every VM has 4 GiB of state, nearly all of it unused, which would be most of a small VM's copy.
 constexpr uint32_t kStatePagesRead = 16 * kComparePages;
 constexpr size_t kShipPages = 64;
 constexpr size_t kInFlight = 8;  // Comparisons, and as many shipments.
@@ -102,18 +102,25 @@ void Copier::pump() {
   ask_again();
 }
 
+// A replica of an older release has a shorter state image, and refuses to compare more.
 uint32_t Copier::pages_of(Space space) const {
-  return space == Space::state && !has_tables_ ? ImageSizes::kStatePages + ImageSizes::kShelfPages
-                                               : feed_.local.meta().sizes.pages(space);
+  const ImageSizes& sizes = feed_.local.meta().sizes;
+  if (space != Space::state || its_shelf_pages_ > ImageSizes::kFarPages) return sizes.pages(space);
+  return its_shelf_pages_ > ImageSizes::kShelfPages ? sizes.near_pages(space)
+                                                    : ImageSizes::kStatePages + ImageSizes::kShelfPages;
 }
 
 std::optional<PageRange> Copier::next_range() {
+  const ImageSizes& sizes = feed_.local.meta().sizes;
   for (; space_ < kSpaces.size(); ++space_, page_ = 0) {
-    const uint32_t left = pages_of(kSpaces[space_]) - page_;
-    if (left == 0) continue;
-    const uint32_t most = kSpaces[space_] == Space::state ? kStatePagesRead : kComparePages;
-    const PageRange range{kSpaces[space_], page_, std::min(left, most)};
-    page_ += range.count;
+    const Space space = kSpaces[space_];
+    // The room for keys may grow during a copy, which changes the places of the pages after it.
+    const uint32_t place = sizes.place_of(space, page_);
+    if (place >= pages_of(space)) continue;
+    const uint32_t most = space == Space::state ? kStatePagesRead : kComparePages;
+    const PageRange range{space, sizes.page_at(space, place),
+                          std::min({pages_of(space) - place, sizes.run_at(space, place), most})};
+    page_ = range.first + range.count;
     return range;
   }
   return std::nullopt;
@@ -191,7 +198,7 @@ void Copier::on(const CopyDone& done) {
   if (done.pass != pass_) return;
   if (stage_ == Stage::beginning && done.step == kCopyBeginStep) {
     stage_ = Stage::filling;
-    has_tables_ = done.shelf_pages > ImageSizes::kShelfPages;
+    its_shelf_pages_ = done.shelf_pages;
   } else if (stage_ == Stage::ending && done.step == kCopyEndStep) {
     stage_ = Stage::finished;
     feed_.local.note(EventKind::copy_finished, route_.generation,

@@ -70,7 +70,7 @@ class Copier {
   flow::Path::Sender sender_;
   Stage stage_ = Stage::queued;
   Position start_;
-  bool has_tables_ = true;  // A replica of 0.4.0 has no such pages, and refuses to compare them.
+  uint32_t its_shelf_pages_ = UINT32_MAX;  // As in CopyDone.
   CheckpointNumber whole_at_ = 0;
   Time asked_at_;  // Or answered.
 

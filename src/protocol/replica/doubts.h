@@ -14,14 +14,14 @@ class Doubts {
   void add_all() { all_ = true; }
 
   // A patch to a part of a page brings the checksum of the whole, though the rest may still be out of date.
-  void add_patched(const Checkpoint& checkpoint, const ImageSizes& sizes) {
+  void add_patched(const Checkpoint& checkpoint) {
     if (all_) return;
     for (const Bytes& part : checkpoint.changes()) {
       std::string_view changes = part.view();
       while (const auto patch = take_patch(changes)) {
         if (patch->header.kind != PatchKind::ranges) continue;
         std::vector<bool>& pages = pages_[static_cast<size_t>(patch->header.space)];
-        pages.resize(sizes.pages(patch->header.space));
+        if (patch->header.page >= pages.size()) pages.resize(patch->header.page + 1);
         pages[patch->header.page] = true;
       }
     }

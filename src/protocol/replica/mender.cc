@@ -100,16 +100,18 @@ void Mender::tick() {
 
 PageRange Mender::range() const {
   const Space space = kSpaces.at(space_);
-  return {space, page_, std::min(meta_.sizes.pages(space) - page_, kCheckedPages)};
+  return {space, meta_.sizes.page_at(space, place_),
+          std::min(meta_.sizes.run_at(space, place_), kCheckedPages)};
 }
 
 void Mender::check() {
   busy_ = true;
   std::vector<uint32_t> all(range().count);
-  std::iota(all.begin(), all.end(), page_);
+  std::iota(all.begin(), all.end(), range().first);
   context_.ports.store.read_sums(meta_.vm, range(), std::move(all), life_.guard([this](const auto& read) {
     if (std::ranges::count(read, kLostSum) == 0) return pass(read.size());
-    context_.ports.store.read_sums(meta_.vm, {range().space, page_, static_cast<uint32_t>(read.size())}, {},
+    context_.ports.store.read_sums(meta_.vm,
+                                   {range().space, range().first, static_cast<uint32_t>(read.size())}, {},
                                    life_.guard([this, read](const auto& recorded) { ask(read, recorded); }));
   }));
 }
@@ -118,10 +120,10 @@ void Mender::pass(uint32_t pages) {
   wanted_.clear();
   asked_at_.reset();
   stuck_ = false;
-  page_ += pages;
-  if (page_ == meta_.sizes.pages(kSpaces.at(space_))) {
+  place_ += pages;
+  if (place_ == meta_.sizes.pages(kSpaces.at(space_))) {
     ++space_;
-    page_ = 0;
+    place_ = 0;
   }
   // A copy, because it may destroy this.
   space_ == kSpaces.size() ? std::function{hooks_.mended}() : check();
@@ -131,7 +133,7 @@ void Mender::ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>&
   busy_ = false;
   wanted_.clear();
   for (uint32_t index = 0; index < read.size() && wanted_.size() < kAskedPages; ++index) {
-    if (read[index] == kLostSum) wanted_[page_ + index] = recorded[index];
+    if (read[index] == kLostSum) wanted_[range().first + index] = recorded[index];
   }
   asked_at_ = context_.now();
   const VmRecord* record = context_.directory.find(meta_.name);
@@ -179,7 +181,7 @@ void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, Check
   const std::vector<uint32_t>& pages = wanted.pages;
   if (pages.empty() || pages.size() > kAskedPages || pages.size() != wanted.sums.size() ||
       !std::ranges::is_sorted(pages) || pages.back() - pages.front() >= kCheckedPages ||
-      pages.back() >= meta.sizes.pages(wanted.space))
+      !meta.sizes.has(wanted.space, pages.back()))
     return;
   const bool half_copied = meta.copying_over && !meta.mendable;
   // One bad page would fail the reading of all, so those are left out first.

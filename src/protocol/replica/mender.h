@@ -40,8 +40,8 @@ class Mender {
   const Position applied_;
   Hooks hooks_;
   const Time began_ = context_.now();
-  size_t space_ = 0;  // With `page_`, the first that has not passed.
-  uint32_t page_ = 0;
+  size_t space_ = 0;  // With `place_`, the first that has not passed.
+  uint32_t place_ = 0;
   std::map<uint32_t, uint64_t> wanted_;  // The sums of the pages that were last asked for.
   std::optional<Time> asked_at_;
   bool busy_ = false;  // The store is reading or writing for it.

@@ -54,16 +54,19 @@ bool Replica::in_pass(const HostId& from, const Route& route, uint64_t pass) {
 }
 
 void Replica::confirm_copy_step(const HostId& to, uint64_t step) {
+  constexpr uint32_t kShelfAndTables =
+      ImageSizes::kShelfPages + ImageSizes::kInboxPages + ImageSizes::kFarPages;
   when_durable(
-      [this, to, done = CopyDone{route(), pass_, step, ImageSizes::kShelfPages + ImageSizes::kInboxPages}] {
-        context_.send(to, done);
-      });
+      [this, to, done = CopyDone{route(), pass_, step, kShelfAndTables}] { context_.send(to, done); });
 }
 
 void Replica::on(const HostId& from, const CopyCompare& compare) {
   const PageRange& range = compare.range;
   if (!in_pass(from, compare.route, compare.pass) || range.space > Space::state) return;
-  if (uint64_t{range.first} + range.count > meta_.sizes.pages(range.space)) return ask_for_record(from);
+  const ImageSizes& sizes = meta_.sizes;
+  if (range.count > 0 && (!sizes.has(range.space, range.first) ||
+                          range.count > sizes.run_at(range.space, sizes.place_of(range.space, range.first))))
+    return ask_for_record(from);
   const auto answer = [this, from, compare](std::vector<uint64_t> sums) {
     // The sender's disk may have failed at the same page, which must not pass for agreement.
     std::ranges::replace(sums, kLostSum, kLostSum - 1);

@@ -60,7 +60,7 @@ bool Replica::extend(const Append& append) {
     if (number <= committed_) return false;
     if (number <= log_.last().number) cut(number - 1);
     log_.push(checkpoint, context_.now());
-    if (!whole()) doubts_.add_patched(checkpoint, meta_.sizes);
+    if (!whole()) doubts_.add_patched(checkpoint);
     context_.ports.store.append(meta_.vm, checkpoint, track_write());
   }
   matched_ = std::max(matched_, number);

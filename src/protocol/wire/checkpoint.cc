@@ -62,7 +62,9 @@ std::optional<ImageSizes> reach_of(std::span<const Checkpoint> checkpoints) {
       if (!valid_changes(rest, kLargest, Author::daemon)) return std::nullopt;
       while (const auto patch = take_patch(rest)) {
         uint32_t& end = ends.at(static_cast<size_t>(patch->header.space));
-        if (patch->header.kind != PatchKind::clear) end = std::max(end, patch->header.page + 1);
+        if (patch->header.kind != PatchKind::clear &&
+            !ImageSizes::is_far(patch->header.space, patch->header.page))
+          end = std::max(end, patch->header.page + 1);
       }
     }
   }
@@ -70,8 +72,9 @@ std::optional<ImageSizes> reach_of(std::span<const Checkpoint> checkpoints) {
 }
 
 bool fits(const std::optional<ImageSizes>& reach, const ImageSizes& sizes) {
-  return reach &&
-         std::ranges::all_of(kSpaces, [&](Space space) { return reach->pages(space) <= sizes.pages(space); });
+  return reach && std::ranges::all_of(kSpaces, [&](Space space) {
+           return reach->near_pages(space) <= sizes.near_pages(space);
+         });
 }
 
 }  // namespace keel

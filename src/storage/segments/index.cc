@@ -139,8 +139,8 @@ Result<std::vector<Page>> View::find(PageKey first, PageKey end, bool* unreadabl
     layer->for_each(first, end,
                     [&](PageKey key, const Change& change) { stack(pages[key - first], change); });
   }
-  std::erase_if(pages, [count = sizes.pages(space_of(first))](const Page& page) {
-    return page_of(page.key) >= count || page.zeros();
+  std::erase_if(pages, [this](const Page& page) {
+    return !sizes.has(space_of(page.key), page_of(page.key)) || page.zeros();
   });
   return pages;
 }
