@@ -14,7 +14,13 @@ from types import SimpleNamespace
 from harness import wait_for
 
 TOKEN = "Bearer first-token-0123456789"
-BREAK = b""
+
+
+class Cut(bytes):
+    """What the service sends before it dies, and so with no close_notify after it."""
+
+
+BREAK = Cut()
 
 
 def response(status=201, body=b"paid", *headers):
@@ -44,6 +50,7 @@ class Gate:
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+    answer = None
 
     def serve(self):
         request = SimpleNamespace(method=self.command, headers=self.headers, peer=self.client_address,
@@ -51,9 +58,9 @@ class Handler(BaseHTTPRequestHandler):
         script = self.server.scripts[self.path]
         step = script.pop(0) if script else response()
         self.server.arrivals[self.path].append(request)
-        answer = step(request) if callable(step) else step
+        answer = self.answer = step(request) if callable(step) else step
         self.wfile.write(answer)
-        self.close_connection = not answer.startswith(b"HTTP/1.1")
+        self.close_connection = isinstance(answer, Cut) or not answer.startswith(b"HTTP/1.1")
 
     do_GET = do_HEAD = do_POST = do_PUT = do_DELETE = serve
 
@@ -80,7 +87,8 @@ class Receiver(ThreadingHTTPServer):
     def finish_request(self, request, address):
         try:
             with self.tls.wrap_socket(request, server_side=True) as connection:
-                Handler(connection, address, self)
+                if not isinstance(Handler(connection, address, self).answer, Cut):
+                    connection.unwrap()
         except OSError:
             pass
 

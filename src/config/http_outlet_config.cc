@@ -40,7 +40,9 @@ bool may_be_set(const std::string& header) { return is_field_name(header) && !is
 CallTerms read_terms(const TomlTable& in) {
   CallTerms terms{.key_header = in.get<std::string>("idempotency_header", ""),
                   .key_lifetime = read_seconds(in, "key_lifetime_s", 1s, 24h * 3650, Duration{}),
-                  .final_statuses = in.get<std::vector<uint32_t>>("final_statuses", {})};
+                  .final_statuses = in.get<std::vector<uint32_t>>("final_statuses", {}),
+                  .no_effect_statuses = in.get<std::vector<uint32_t>>("no_effect_statuses", {}),
+                  .varying_headers = in.get<std::vector<std::string>>("varying_headers", {})};
   if (in.has("idempotency_header") != in.has("key_lifetime_s"))
     in.reject("idempotency_header", "and key_lifetime_s must be given together");
   if (in.has("idempotency_header") && !may_be_set(terms.key_header))
@@ -49,6 +51,13 @@ CallTerms read_terms(const TomlTable& in) {
     in.reject("final_statuses", "is about resends, which need idempotency_header");
   if (std::ranges::any_of(terms.final_statuses, [](uint32_t status) { return status < 200 || status > 599; }))
     in.reject("final_statuses", "must be from 200 to 599");
+  for (const uint32_t status : terms.no_effect_statuses) {
+    if (status < 300 || status > 599 || is_success(status) ||
+        std::ranges::count(terms.final_statuses, status) > 0)
+      in.reject("no_effect_statuses", "must be from 300 to 599, and neither 303 nor in final_statuses");
+  }
+  if (!std::ranges::all_of(terms.varying_headers, is_field_name))
+    in.reject("varying_headers", "must be names of headers");
   return terms;
 }
 
@@ -59,7 +68,10 @@ void read_headers(const TomlTable& in, HttpOutletConfig& outlet) {
       in.reject(name, "is no header that an outlet can set");
     if (std::ranges::any_of(outlet.headers, is_same)) in.reject(name, "is given twice");
     HttpOutletConfig::Header header{name};
-    if (in.is_table(name)) {
+    if (in.is_table(name) && in.table(name).has("public")) {
+      header.value = in.table(name).get<std::string>("public");
+      header.is_public = true;
+    } else if (in.is_table(name)) {
       header.file = in.table(name).get<fs::path>("file");
     } else {
       header.value = in.get<std::string>(name);
@@ -97,9 +109,15 @@ std::string to_toml(const HttpOutletConfig& outlet) {
                        toml_quote(terms.key_header), in_seconds(terms.key_lifetime),
                        fmt::join(terms.final_statuses, ", "));
   }
-  for (const auto& [name, value, file] : outlet.headers) {
+  if (const auto& statuses = outlet.terms.no_effect_statuses; !statuses.empty())
+    out += fmt::format("no_effect_statuses = [{}]\n", fmt::join(statuses, ", "));
+  if (const auto& names = outlet.terms.varying_headers; !names.empty())
+    out += fmt::format("varying_headers = [\"{}\"]\n", fmt::join(names, "\", \""));
+  for (const auto& [name, value, file, is_public] : outlet.headers) {
     out += fmt::format("headers.{} = {}\n", toml_quote(name),
-                       file ? fmt::format("{{ file = {} }}", toml_quote(file->native())) : toml_quote(value));
+                       file        ? fmt::format("{{ file = {} }}", toml_quote(file->native()))
+                       : is_public ? fmt::format("{{ public = {} }}", toml_quote(value))
+                                   : toml_quote(value));
   }
   return out;
 }

@@ -10,7 +10,8 @@ struct HttpOutletConfig {
   struct Header {
     std::string name;
     std::string value;
-    std::optional<std::filesystem::path> file;  // Has the value, which is then a credential.
+    std::optional<std::filesystem::path> file;  // Has the value.
+    bool is_public = false;                     // Declared to be no credential.
   };
 
   Address address;

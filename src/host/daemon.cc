@@ -57,6 +57,12 @@ class SystemClock : public Clock {
   explicit SystemClock(const Executor& core) : alarm_(core) {}
 
   Time now() override { return steady_now(); }
+  Duration slept() override {
+    const Time awake = steady_now();
+    timespec all{};
+    ::clock_gettime(CLOCK_BOOTTIME, &all);
+    return all.tv_sec * 1s + Duration(all.tv_nsec) - awake.time_since_epoch();
+  }
   uint64_t random() override {
     uint64_t value = 0;
     KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1);

@@ -7,6 +7,7 @@ Result<> HttpsServices::load(const HostConfig& config) {
   Result<> result;
   for (const auto& [name, outlet] : config.http_outlets) {
     Result<HttpsService> service = HttpsService::load(outlet);
+    if (service) service->outlet = name;
     if (!service) result = reword(service.error(), "outlet {}: {}", name, service.error().message);
     if (auto usable = service ? std::make_shared<const HttpsService>(std::move(*service)) : find(name))
       loaded[name] = std::move(usable);

@@ -59,7 +59,9 @@ bool has_hung_up(const Socket& socket) {
 bool certificate_refused(unsigned long error) {
   const int alert = ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET;
   return alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_BAD_CERTIFICATE ||
-         alert == SSL_AD_CERTIFICATE_EXPIRED || alert == SSL_AD_CERTIFICATE_REQUIRED;
+         alert == SSL_AD_CERTIFICATE_EXPIRED || alert == SSL_AD_CERTIFICATE_REQUIRED ||
+         alert == SSL_AD_CERTIFICATE_REVOKED || alert == SSL_AD_CERTIFICATE_UNKNOWN ||
+         alert == SSL_AD_UNSUPPORTED_CERTIFICATE;
 }
 
 }  // namespace
@@ -256,6 +258,11 @@ Result<size_t> TlsStream::read(std::span<char> into) {
     return fail(Errc::forbidden, "it refused our certificate: {}", problem());
   }
   return fail(error_ != 0 ? Errc::io : Errc::unavailable, "{}", problem());
+}
+
+bool TlsStream::has_ended_in_order() const {
+  ERR_clear_error();
+  return SSL_get_error(session_.get(), 0) == SSL_ERROR_ZERO_RETURN;
 }
 
 void TlsStream::expect_bulk() { SSL_set_default_read_buffer_len(session_.get(), kReadBuffer); }

@@ -40,6 +40,8 @@ class TlsStream {
   // Gives 0 when nothing has arrived, and only then will the socket become readable for what follows.
   // Errors: Errc::unavailable if the peer closed, io if it reset, forbidden if it refused our certificate.
   Result<size_t> read(std::span<char> into);
+  // After Errc::unavailable: whether the peer said that it had sent all, with close_notify.
+  bool has_ended_in_order() const;
   // True in place of a `read` that gives 0, and far cheaper.
   bool is_quiet();
   void expect_bulk();  // Before the handshake. It then takes several records from the kernel at a time.

@@ -57,7 +57,8 @@ class HttpsOutlet::Pool {
     Timer timer;
     Time usable_until = Time::max();
     bool gave_ticket = false;
-    std::optional<ResponseReader> reader;  // These two are set while it is busy.
+    std::optional<ResponseReader> reader;  // These three are set while it is busy.
+    std::string target;
     std::function<void(Attempt)> done;
     Lifetime life;
   };
@@ -123,6 +124,7 @@ class HttpsOutlet::Pool {
     connection->writer.send(head, std::move(errand.request.body), [](const Result<>&) {});
     busy_.splice(busy_.end(), idle_, connection);
     connection->reader.emplace(errand.request.method == "HEAD");
+    connection->target = std::move(errand.request.target);
     connection->done = std::move(errand.done);
     const Duration timeout = service_->config.timeout;
     connection->timer.after(timeout, [this, connection, timeout] {
@@ -151,14 +153,18 @@ class HttpsOutlet::Pool {
 
   // A server that refuses the certificate has read no request, though in TLS 1.3 it says so only now.
   static Attempt after_break(Connection& connection, const Error& error) {
-    if (error.code == Errc::unavailable) return connection.reader->end();
+    if (error.code == Errc::unavailable)
+      return connection.reader->end(connection.stream->has_ended_in_order());
     if (error.code == Errc::forbidden && !connection.gave_ticket) return {Delivery::unsent, error.message};
-    return {Delivery::unknown, "the connection broke: " + error.message};
+    return {Delivery::unknown, "the connection broke: " + error.message,
+            connection.reader->end(false).status};
   }
 
   void finish(Place connection, Attempt attempt) {
-    if (!service_->credentials.empty() && !attempt.response.empty()) {
+    const bool redirects = attempt.status / 100 == 3;
+    if ((redirects || !service_->credentials.empty()) && !attempt.response.empty()) {
       std::string text(attempt.response.view());
+      if (redirects) service_->lead_back(text, connection->target);
       service_->hide_credentials(text);
       attempt.response = Bytes(std::move(text));
     }

@@ -1,17 +1,58 @@
 #include "outlet/https_service.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/find.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/url/parse.hpp>
+#include <boost/url/url.hpp>
 
 #include "config/files.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 namespace {
 
 // A response could have a shorter text by chance, and would be spoilt.
 constexpr size_t kShortestCredential = 8;
+
+// Responses have the values of these for reasons of their own.
+bool only_describes(const CallField& field) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"Accept", "Accept-Charset", "Accept-Encoding", "Accept-Language", "Cache-Control", "Content-Language",
+       "Content-Type", "Prefer", "User-Agent"});
+  return boost::iends_with(field.name, "-Version") ||
+         std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
+}
+
+// A service may quote any part of a value such as `Token token="abc", account="def"`. The scheme and the
+// parameters' names are no secrets.
+void add_credentials(const std::string& value, std::vector<std::string>& to) {
+  const auto add = [&](std::string_view part) {
+    if (part.size() >= kShortestCredential && std::ranges::count(to, part) == 0) to.emplace_back(part);
+  };
+  add(value);
+  std::string_view rest = value;
+  if (const size_t space = rest.find(' ');
+      space != std::string_view::npos && space < rest.find_first_of("=,;:\""))
+    rest.remove_prefix(space + 1);
+  add(rest);
+  while (!rest.empty()) {
+    const std::string_view word = rest.substr(0, rest.find_first_of(" \t=,;:&\"'"));
+    rest.remove_prefix(word.size());
+    // Base64 ends in equals signs too.
+    const bool is_name = rest.size() > 1 && rest[0] == '=' &&
+                         std::string_view("= ,;:&").find(rest[1]) == std::string_view::npos &&
+                         (rest[1] != '"' || (rest.size() > 2 && std::string_view(" ,;").find(rest[2]) ==
+                                                                    std::string_view::npos));
+    if (!is_name) add(word);
+    rest.remove_prefix(std::min<size_t>(1, rest.size()));
+  }
+}
+
+uint16_t port_of(const boost::urls::url& url) { return url.has_port() ? url.port_number() : 443; }
 
 }  // namespace
 
@@ -20,18 +61,20 @@ Result<HttpsService> HttpsService::load(const HttpOutletConfig& config) {
       Tls::for_service({config.ca.value_or(""), config.certificate.value_or(""), config.key.value_or("")});
   if (!tls) return pass_on(tls);
   HttpsService service{config, *tls};
-  for (const auto& [name, given, file] : config.headers) {
+  for (const auto& [name, given, file, is_public] : config.headers) {
     const Result<std::string> text = file ? read_file(*file, limits::kCallHead) : given;
     if (!text) return pass_on(text);
     const CallField field{name, boost::trim_copy(std::string(as_typed(*text)))};
     if (file && (field.value.empty() || !is_field_value(field.value)))
       return fail(Errc::invalid, "{} must have the value of {}, on one line", file->native(), name);
     service.fields.push_back(field);
-    // A service that quotes a token may leave out the scheme before it.
-    const std::string last_word = field.value.substr(field.value.rfind(' ') + 1);
-    const std::string& secret = last_word.size() >= kShortestCredential ? last_word : field.value;
-    if ((file || field.is("Authorization")) && secret.size() >= kShortestCredential)
-      service.credentials.push_back(secret);
+    service.config.terms.varying_headers.push_back(name);  // The program's own is never sent.
+    if (file || (!is_public && !only_describes(field))) add_credentials(field.value, service.credentials);
+  }
+  // Nobody could find a credential in a compressed response.
+  if (!service.credentials.empty()) {
+    std::erase_if(service.fields, [](const CallField& field) { return field.is("Accept-Encoding"); });
+    service.fields.push_back({"Accept-Encoding", "identity"});
   }
   return service;
 }
@@ -52,10 +95,35 @@ std::string HttpsService::head_of(const CallRequest& request) const {
   return head += "\r\n";
 }
 
+void HttpsService::lead_back(std::string& response, const std::string& target) const {
+  namespace urls = boost::urls;
+  const std::string_view head = std::string_view(response).substr(0, response.find("\r\n\r\n"));
+  const auto name = boost::ifind_first(head, "\r\nLocation: ");
+  if (name.empty()) return;
+  const size_t begin = name.end() - head.begin();
+  const size_t size = response.find("\r\n", begin) - begin;
+  const auto location = urls::parse_uri_reference(head.substr(begin, size));
+  const std::string asked =
+      fmt::format("https://{}{}{}", config.authority, config.path, target.substr(0, target.find('?')));
+  const auto base = urls::parse_uri(asked);
+  urls::url whole;
+  if (!location || !base || !urls::resolve(*base, *location, whole)) return;
+  const std::string_view resource = whole.encoded_resource();
+  const std::string_view rest = resource.substr(std::min(resource.size(), config.path.size()));
+  const bool is_inside = whole.scheme_id() == urls::scheme::https &&
+                         boost::iequals(whole.host(), base->host()) &&
+                         port_of(whole) == config.address.port && resource.starts_with(config.path) &&
+                         (rest.empty() || rest.find_first_of("/?#") == 0);
+  response.replace(begin, size,
+                   is_inside ? fmt::format("{}/{}{}", http_guest::outlet_url(), outlet, rest)
+                             : std::string(whole.buffer()));
+}
+
+// One may be a part of another, so each is looked for in the text as it came.
 void HttpsService::hide_credentials(std::string& response) const {
+  const std::string original = response;
   for (const std::string& secret : credentials) {
-    for (size_t at = response.find(secret); at != std::string::npos;
-         at = response.find(secret, at + secret.size()))
+    for (size_t at = original.find(secret); at != std::string::npos; at = original.find(secret, at + 1))
       response.replace(at, secret.size(), secret.size(), '*');
   }
 }

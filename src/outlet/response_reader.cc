@@ -102,9 +102,14 @@ Attempt ResponseReader::add(std::string_view bytes) {
   return state_->result(error);
 }
 
-Attempt ResponseReader::end() {
-  if (state_->parser->is_header_done() && state_->parser->need_eof()) return state_->result({});
-  return {Delivery::unknown, "the service closed the connection before it had answered"};
+Attempt ResponseReader::end(bool announced) {
+  const auto& parser = *state_->parser;
+  if (!parser.is_header_done())
+    return {Delivery::unknown, "the service closed the connection before it had answered"};
+  if (announced && parser.need_eof()) return state_->result({});
+  const uint32_t status = parser.get().result_int();
+  return {Delivery::unknown, fmt::format("the service's response with the status {} was cut off", status),
+          status};
 }
 
 bool ResponseReader::keeps_connection() const {

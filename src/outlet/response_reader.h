@@ -14,7 +14,8 @@ class ResponseReader {
 
   // Each gives a pending attempt until the response is whole, too large or broken.
   Attempt add(std::string_view bytes);
-  Attempt end();  // The service has closed the connection.
+  // The connection has ended. Only an end that the service has announced can be that of a body.
+  Attempt end(bool announced);
   bool keeps_connection() const;
 
  private:

@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Attempt attempt;
   for (size_t at = 0; at < sent.size() && attempt.delivery == Delivery::pending; at += piece)
     attempt = reader.add(sent.substr(at, piece));
-  if (attempt.delivery == Delivery::pending) attempt = reader.end();
+  if (attempt.delivery == Delivery::pending) attempt = reader.end(true);
   if (attempt.delivery != Delivery::answered) {
     KEEL_ASSERT(attempt.delivery == Delivery::unknown && !attempt.why.empty() && attempt.response.empty());
     return 0;

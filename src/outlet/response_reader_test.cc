@@ -14,7 +14,7 @@ Attempt read(std::string_view text, size_t piece = 1) {
     if (Attempt attempt = reader.add(text.substr(at, piece)); attempt.delivery != Delivery::pending)
       return attempt;
   }
-  return reader.end();
+  return reader.end(true);
 }
 
 TEST(ResponseReader, NoPartOfAResponseIsTakenForTheWhole) {

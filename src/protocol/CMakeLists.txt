@@ -21,6 +21,7 @@ keel_library(keel_protocol
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           holder/health.cc holder/succession.cc
           calls/call_book.cc calls/call_clock.cc calls/call_text.cc calls/calls.cc calls/calls_doubts.cc calls/calls_sending.cc
+          calls/call_pages.cc calls/call_print.cc calls/calls_keys.cc calls/calls_reports.cc
           calls/calls_to_vms.cc calls/service_reply.cc calls/vm_calls.cc
           calls/left_calls.cc holder/primary_calls.cc node/node_calls.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc

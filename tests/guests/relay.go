@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"runtime"
 	"time"
 )
 
@@ -22,6 +23,7 @@ type order struct {
 	Raw                bool // The body is the whole request, whose response it never reads.
 	Keep               bool // Nor does it close that connection.
 	Exit               int
+	Computes           bool // From now on, in the background.
 }
 
 var kept []net.Conn
@@ -45,6 +47,13 @@ func relay(w http.ResponseWriter, r *http.Request) {
 	if o.Exit != 0 {
 		time.AfterFunc(time.Millisecond, func() { os.Exit(o.Exit) })
 		return
+	}
+	if o.Computes {
+		go func() {
+			for sum := sha256.Sum256(nil); ; sum = sha256.Sum256(sum[:]) {
+				runtime.Gosched()
+			}
+		}()
 	}
 	if o.Raw {
 		connection := must(net.Dial("tcp", must(url.Parse(outlet)).Host))

@@ -69,7 +69,7 @@ TEST_F(Calling, AFailoverResendsOnlyReadsAndCallsWithKeys) {
   EXPECT_EQ(std::tuple(told(plain), told(keyed), told(read)), std::tuple(kInDoubt, kPaid, kPaid));
   EXPECT_EQ(std::tuple(arrivals(1), arrivals(2), arrivals(3)), std::tuple(1, 2, 2));
   EXPECT_EQ(applied(2), 1);
-  EXPECT_EQ(receiver.payment(2).arrivals[1].key.size(), 40);
+  EXPECT_EQ(receiver.payment(2).arrivals[1].key.size(), 36);
 }
 
 class ResendAnswered : public Calling, public testing::WithParamInterface<uint32_t> {};
@@ -212,8 +212,8 @@ TEST_F(Calling, LargeResponsesPushOutAnEarlierOneButNotItsKey) {
 }
 
 TEST_F(Calling, AKeyWhoseFailureTheProgramHasHadIsSentAnew) {
-  receiver.turns_away = 503;
-  EXPECT_EQ(told(call({.own_key = true})), 503);
+  receiver.turns_away = 429;
+  EXPECT_EQ(told(call({.own_key = true})), 429);
   receiver.turns_away = 0;
   EXPECT_EQ(told(call({.own_key = true})), kPaid);
 }

@@ -232,7 +232,11 @@ TEST_F(CatchUp, HalfOfARootIsClearedAway) {
   const Bytes image = load_program(world.sim, world.audit, kSizes).image;
   D.node().create({"new", kSizes, {D.name, A.name, B.name}, image, std::vector(100'000, image)},
                   [](const Result<VmRecord>&) { ADD_FAILURE() << "it was stored whole"; });
-  wait(30ms);
+  ASSERT_EQ(await(EventKind::replica_created), &D);
+  for (int writes = 0; writes < 2; ++writes) {  // The replica's own record, and a part of the root.
+    const uint64_t before = D.store().position();
+    ASSERT_TRUE(within(kPromptly, [&] { return D.store().position() > before; }));
+  }
   D.crash();
   D.start();
   EXPECT_EQ(await(EventKind::replica_removed), &D);

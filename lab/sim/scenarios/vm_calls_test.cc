@@ -250,6 +250,18 @@ TEST_F(CallingVm, OnlyACallThatCannotHaveArrivedPassesToTheNextVmOfTheName) {
   EXPECT_EQ(told(pay({.payment = 2})), kPaid);
 }
 
+TEST_F(CallingVm, ACallIsBoundOnlyToAVmThatHasJustAnswered) {
+  ASSERT_EQ(told(pay({})), kPaid);
+  wait(2s);
+  const auto lost = drop(from(A) & a<Submit>());
+  const uint32_t order = pay({.payment = 1}, {&A});
+  wait(kPromptly);
+  recreate(kCallee);
+  lift(lost);
+  const uint32_t status = told(order);
+  EXPECT_EQ(status, arrives(1) ? kPaid : kNotSent);
+}
+
 TEST_F(CallingVm, ACallToItselfToNoVmOrToNoServiceIsRefusedAtOnce) {
   const uint32_t own =
       clients.send(kCallee, {.kind = Order::Kind::call, .outlet = CallOrder{.to_vm = true}.pack()}).order;

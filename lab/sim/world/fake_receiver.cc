@@ -11,7 +11,7 @@ std::string field_of(const CallRequest& request, std::string_view name) {
 }  // namespace
 
 Attempt FakeReceiver::serve(const HostId& from, bool has_keys, const CallRequest& request) {
-  audit_.released(field_of(request, "Epoch"), "promise 1: a call was sent");
+  audit_.released(field_of(request, "Trace-Epoch"), "promise 1: a call was sent");
   const std::string key = field_of(request, keyed_terms.key_header);
   sim_.trace("receiver: {} {} from {} with key {}", request.method, request.body, from, key);
   Payment& payment = payments_[request.body];

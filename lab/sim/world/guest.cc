@@ -223,8 +223,9 @@ void Guest::make_call(uint32_t order, CallOrder how) {
        : how.keyed ? 2U
                    : 1U,
        count,
-       fmt::format("{} /pay\nEpoch:{}\nOrder:{}\n{}\n{}", how.reads ? "GET" : "POST", epoch_id_, how.pack(),
-                   how.own_key ? fmt::format("Idempotency-Key:own-{}\n", payment) : "", payment)});
+       fmt::format("{} /pay\nTrace-Epoch:{}\nTrace-Order:{}\n{}\n{}", how.reads ? "GET" : "POST", epoch_id_,
+                   how.pack(), how.own_key ? fmt::format("Idempotency-Key:own-{}\n", payment) : "",
+                   payment)});
   if (how.gives_up) epoch_.calls.push_back({CallStep::unattended, ticket});
 }
 
@@ -239,7 +240,7 @@ void Guest::take_answer(const CallAnswer& answer) {
   }
   if (!answer.is_last()) return;
   write(kHome, kOpenTicketsAt, audit.open_tickets = read<uint64_t>(kHome, kOpenTicketsAt) - answer.ticket);
-  if (answer.verdict != SwapVerdict::open && ticket.gives_up == 0)
+  if (answer.verdict != SwapVerdict::open && ticket.gives_up == 0 && !habits_.never_rests)
     epoch_.calls.push_back({CallStep::consumed, answer.ticket});
 }
 

@@ -41,6 +41,7 @@ struct Habits {
   std::string quiet_vm;  // This one acts only on requests.
   std::string service_vm;       // This one has an HTTP port, so its rehearsals get made-up outcomes.
   uint32_t response_bytes = 0;  // That it adds to its response to another VM.
+  bool never_rests = false;     // So it never says that it has consumed the outcome of a call.
 };
 
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;

@@ -29,6 +29,7 @@ class Host final : public Network, public Observer {
   // Stops it inside one of its next few disk operations, or after kStopsWithin.
   void stop_mid_write(bool power_too);
   void freeze();
+  void have_slept(Duration span, bool knows) { life_->process.have_slept(span, knows); }
   void stall();  // Freezes all but the pulse.
   void wake();
   // Powers it off, and puts this in place of what its disk holds.

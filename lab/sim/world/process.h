@@ -20,6 +20,7 @@ class Process final : public Clock {
   bool frozen() const { return frozen_; }
 
   Time now() override { return origin_ + scaled(sim_.now() - born_, rate_); }
+  Duration slept() override { return slept_; }
   uint64_t random() override { return sim_.random.next(); }
   void set_alarm(Duration delay, std::function<void()> ring) override { post(delay, std::move(ring)); }
   // The true time at which this clock reads `reading`.
@@ -42,6 +43,11 @@ class Process final : public Clock {
   }
 
   void freeze() { frozen_ = true; }
+  // Its machine was suspended for the last part of a freeze. One that a hypervisor has paused may not know.
+  void have_slept(Duration span, bool knows) {
+    origin_ -= span;
+    if (knows) slept_ += span;
+  }
 
   // A real timer may fire before or after the sockets are read, so `first` runs ahead of the backlog.
   void wake(Action first) {
@@ -68,6 +74,7 @@ class Process final : public Clock {
   HostId host_;
   Duration born_;
   Time origin_;
+  Duration slept_{};
   double rate_;
   bool alive_ = true;
   bool frozen_ = false;

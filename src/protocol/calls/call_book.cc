@@ -9,12 +9,16 @@
 namespace keel {
 
 KEEL_VALUES(CallStage, CallStage::in_doubt, (0, open), (1, answered), (2, in_doubt));
+KEEL_VALUES(Effect, Effect::may_have_run, (0, may_have_run), (1, none), (2, ran));
+KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields));
 KEEL_FIELDS(CallSender, (1, generation), (2, host));
 KEEL_FIELDS(Caller, (1, ticket), (2, replaces));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
             (7, key_header), (8, key_lifetime), (9, senders), (10, first_allowed), (11, maybe_sent),
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
-            (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane));
+            (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
+            (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
+            (406, replayed), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages));
 
 namespace {
 
@@ -45,8 +49,13 @@ void set_entry(Map& map, const typename Map::key_type& key, CallId id, bool pres
 void CallBook::recall() {
   index_ = {};
   for (const auto& [name, value] : calls_in(journal_.state())) {
-    const Result<Call> call = protobuf::decode<Call>(Bytes(std::string(value)));
-    if (call && to_string(call->id) == name.second) count(index_.calls[call->id] = *call, true);
+    Result<Call> call = protobuf::decode<Call>(Bytes(std::string(value)));
+    if (!call || to_string(call->id) != name.second) continue;
+    // A holder of 0.5.0 records only the status.
+    if (call->stage == CallStage::answered && call->effect == Effect::may_have_run &&
+        is_refusal(call->status))
+      call->effect = Effect::none;
+    count(index_.calls[call->id] = *call, true);
   }
 }
 
@@ -63,6 +72,11 @@ const Call* CallBook::with_ticket(uint64_t ticket) const {
 const Call* CallBook::with_key(const std::string& outlet, const std::string& key) const {
   const auto found = index_.by_key.find({outlet, key});
   return found == index_.by_key.end() ? nullptr : find(found->second);
+}
+
+const Call* CallBook::with_debt(uint64_t debt) const {
+  const auto found = index_.by_debt.find(debt);
+  return found == index_.by_debt.end() ? nullptr : find(found->second);
 }
 
 const Call* CallBook::unheard_of(uint64_t digest) const {
@@ -102,7 +116,15 @@ void CallBook::count(const Call& call, bool present) {
   for (const Caller& caller : call.callers) set_entry(index_.by_ticket, caller.ticket, id, present);
   if (call.ticket != 0) set_entry(index_.by_ticket, call.ticket, id, present);
   if (call.key_is_programs) set_entry(index_.by_key, {call.outlet, call.key}, id, present);
-  if (call.stage == CallStage::in_doubt) add(index_.in_doubt, 1);
+  if (call.debt != 0 && call.has_effect) set_entry(index_.by_debt, call.debt, id, present);
+  if (call.debt != 0 && !call.has_effect)
+    present ? void(index_.refusals.insert(call.debt)) : void(index_.refusals.extract(call.debt));
+  if (call.stage == CallStage::open && call.key_is_programs && !call.senders.empty())
+    add(index_.claimed_with_keys, 1);
+  if (call.stage == CallStage::in_doubt) {
+    add(index_.in_doubt, 1);
+    add(index_.doubts_by_outlet[call.outlet], 1);
+  }
   if (call.stage == CallStage::in_doubt || call.unattended)
     set_member(index_.unheard, {call.digest, id}, present);
   if (call.stage != CallStage::answered) {
@@ -110,13 +132,18 @@ void CallBook::count(const Call& call, bool present) {
     add(usage.calls, 1);
     return add(usage.bytes, request(id).size());
   }
-  if (call.resolved != 0) return set_member(index_.resolved, {call.resolved, id}, present);
   const size_t size = response(id).size();
   add(index_.response_bytes, size);
+  add(index_.paged_bytes, call.paged_bytes);
   if (!call.callers.empty()) return;
-  set_member(call.debt != 0 ? index_.owed : index_.remembered, id, present);
-  if (size > 0)
-    set_member(call.debt != 0 ? index_.owed_with_response : index_.remembered_with_response, id, present);
+  if (call.debt != 0) {
+    if (size > 0) set_member(index_.owed_with_response, id, present);
+    if (call.ticket != 0 && !call.unattended && !call.consumed) set_member(index_.attended, id, present);
+    return set_member(index_.owed, id, present);
+  }
+  index_.last_settled = std::max(index_.last_settled, call.settled);
+  set_member(call.resolved != 0 ? index_.resolved : index_.remembered, {call.settled, id}, present);
+  if (size > 0) set_member(index_.remembered_with_response, {call.settled, id}, present);
 }
 
 void CallBook::set_text(extension::Kind kind, CallId id, std::string value) {
@@ -139,16 +166,30 @@ void CallBook::erase(CallId id) {
     set_text(kind, id, "");
 }
 
-void CallBook::trim() {
-  while (index_.resolved.size() > kResolvedCalls) erase(index_.resolved.begin()->second);
-  while (index_.remembered.size() > limits::kRememberedCalls) erase(*index_.remembered.begin());
-  while (!has_room_for_response(0) && !index_.remembered_with_response.empty()) {
-    const Call& oldest = *find(*index_.remembered_with_response.begin());
-    // A service with keys would give a repeat the response again. Any other would apply it again.
-    oldest.key_lifetime > 0s ? erase(oldest.id) : put(oldest, std::nullopt, "");
+const Call* CallBook::oldest_attended() const {
+  return index_.attended.empty() ? nullptr : find(*index_.attended.begin());
+}
+
+void CallBook::trim(const std::optional<Overflow>& overflow) {
+  for (const auto& [settled, most] : {std::pair{&index_.resolved, overflow ? 0 : kResolvedCalls},
+                                      {&index_.remembered, limits::kRememberedCalls}}) {
+    while (settled->size() > most) {
+      const Call& oldest = *find(settled->begin()->second);
+      if (overflow && !oldest.key_in_pages && !overflow->keep_key(oldest)) break;
+      erase(oldest.id);
+    }
   }
-  while (!has_room_for_response(0) && !index_.owed_with_response.empty())
-    put(*find(*index_.owed_with_response.begin()), std::nullopt, "");
+  while (!has_room_for_response(0) && !index_.remembered_with_response.empty())
+    put(*find(index_.remembered_with_response.begin()->second), std::nullopt, "");
+  while (!has_room_for_response(0) && !index_.owed_with_response.empty()) {
+    Call call = *find(*index_.owed_with_response.begin());
+    if (overflow && overflow->keep_response(call.id, response(call.id))) {
+      call.paged_bytes = static_cast<uint32_t>(response(call.id).size());
+    } else if (call.effect == Effect::none) {
+      call.key_is_programs = false;  // So that a retry is sent.
+    }
+    put(std::move(call), std::nullopt, "");
+  }
 }
 
 bool call_hold::is_needed(const DeviceState& state) {

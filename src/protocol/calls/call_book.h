@@ -3,12 +3,16 @@
 
 #include <set>
 
+#include "protocol/calls/call_print.h"
 #include "protocol/devices/journal.h"
 #include "protocol/wire/calls.h"
 
 namespace keel {
 
 enum class CallStage : uint8_t { open, answered, in_doubt };
+
+// What is known of all of a call's attempts together. Only proof moves it from the first.
+enum class Effect : uint8_t { may_have_run, none, ran };
 
 // A holder that has been allowed to send a call.
 struct CallSender {
@@ -27,7 +31,9 @@ struct Call {
   std::string outlet;
   CallStage stage = CallStage::open;
   bool has_effect = true;  // False for GET and HEAD, and for what only carries an answer of Keel's own.
+  Effect effect = Effect::may_have_run;  // An open call that has run only fetches its response again.
   uint64_t digest = 0;
+  CallPrint print;
 
   std::string key;
   bool key_is_programs = false;
@@ -37,21 +43,34 @@ struct Call {
   std::string callee;  // The name of the VM that it is for, if its outlet is of that kind (vm_calls.h).
   VmId callee_id;      // 0 until it is bound to one.
   uint32_t lane = 0;
+  std::string original;  // In a copy, the VM that made the call, and that its callee knows it by.
+  VmId original_id;
 
   std::vector<CallSender> senders;  // Only the last may still begin an attempt.
   Duration first_allowed{};         // By the CallClock. No attempt that may have arrived is older.
+  uint32_t clock_series = 0;        // Of that clock.
   bool maybe_sent = false;          // By any but the last sender.
   bool report_follows = false;      // That one has handed the VM over, and will say how its attempt ended.
 
   std::vector<Caller> callers;
+  // Its id on the owed list (devices/debts.h), which no repeat changes. 0 once it is settled: nobody is owed
+  // it any more. An answer of Keel's own has the id of the call that it speaks of, or else its request's.
+  uint64_t debt = 0;
   // Of the latest request for it.
   uint64_t ticket = 0;  // 0 once its program has ended.
-  uint64_t debt = 0;    // Its id on the owed list (devices/debts.h), or 0 once it is not owed.
   bool unattended = false;
+  bool consumed = false;
+  bool replayed = false;  // It came after the answer.
 
-  uint32_t status = 0;    // Of the service's answer, if there was one.
-  std::string why;        // It is in doubt.
-  uint64_t resolved = 0;  // Not 0 once an operator has found that it was sent. Rises with each such call.
+  uint32_t status = 0;       // Of the service's answer, if there was one.
+  std::string why;           // It is in doubt.
+  uint64_t resolved = 0;     // Not 0 once an operator has found that it was sent.
+  uint32_t paged_bytes = 0;  // Its response's, if that is in pages (call_pages.h).
+
+  // Once it is settled.
+  uint64_t settled = 0;   // Rises with each such call.
+  Duration key_expiry{};  // By the clock of CallPages.
+  bool key_in_pages = false;
 
   bool is_to_vm() const { return !callee.empty(); }
 };
@@ -65,6 +84,8 @@ class CallBook {
   const Call* find(CallId id) const;
   const Call* with_ticket(uint64_t ticket) const;
   const Call* with_key(const std::string& outlet, const std::string& key) const;
+  const Call* with_debt(uint64_t debt) const;
+  bool has_refusal_for(uint64_t debt) const { return index_.refusals.contains(debt); }
   // One that may have been made, and whose outcome nobody has had or is waiting for.
   const Call* unheard_of(uint64_t digest) const;
   // Both are empty once they have been dropped, and valid until the book changes.
@@ -73,8 +94,12 @@ class CallBook {
 
   size_t callers() const { return index_.callers; }
   size_t in_doubt() const { return index_.in_doubt; }
-  const std::set<CallId>& owed() const { return index_.owed; }  // Answered, with no caller.
-  uint64_t last_resolved() const { return index_.resolved.empty() ? 0 : index_.resolved.rbegin()->first; }
+  const std::map<std::string, size_t>& doubts_by_outlet() const { return index_.doubts_by_outlet; }
+  const std::set<CallId>& owed() const { return index_.owed; }           // Answered, with no caller.
+  size_t claimed_with_keys() const { return index_.claimed_with_keys; }  // Open, with a sender.
+  size_t paged_bytes() const { return index_.paged_bytes; }
+  uint64_t last_settled() const { return index_.last_settled; }
+  const Call* oldest_attended() const;  // Of those that are owed only until the present program rests.
   bool has_room(const std::string& outlet, size_t outlets) const;
   bool has_room_for_response(size_t size) const;
 
@@ -82,9 +107,14 @@ class CallBook {
   // A text that is not given stays as it is, and an empty one is dropped.
   void put(Call call, std::optional<std::string> request, std::optional<std::string> response);
   void erase(CallId id);
-  // Forgets the oldest answered calls that are over the limits. An owed one loses only its response, since
-  // its retry must still be recognised.
-  void trim();
+  // Where what the journal has no room for goes. Each is false if that is full too.
+  struct Overflow {
+    std::function<bool(const Call&)> keep_key;
+    std::function<bool(CallId, std::string_view)> keep_response;
+  };
+  // Gives up the oldest settled calls and responses that are over the limits. Without an overflow, their keys
+  // are forgotten, and so are owed responses.
+  void trim(const std::optional<Overflow>& overflow = std::nullopt);
 
  private:
   struct Usage {
@@ -95,12 +125,19 @@ class CallBook {
     std::map<CallId, Call> calls;
     std::map<uint64_t, CallId> by_ticket;
     std::map<std::pair<std::string, std::string>, CallId> by_key;
-    std::set<std::pair<uint64_t, CallId>> unheard, resolved;
-    std::set<CallId> owed, owed_with_response, remembered, remembered_with_response;
+    std::map<uint64_t, CallId> by_debt;
+    std::multiset<uint64_t> refusals;                                                      // Their debts.
+    std::set<std::pair<uint64_t, CallId>> unheard;                                         // By digest.
+    std::set<std::pair<uint64_t, CallId>> resolved, remembered, remembered_with_response;  // As they settled.
+    std::set<CallId> owed, owed_with_response, attended;
     std::map<std::string, Usage> unanswered;  // By outlet.
+    std::map<std::string, size_t> doubts_by_outlet;
     size_t callers = 0;
     size_t in_doubt = 0;
+    size_t claimed_with_keys = 0;
     size_t response_bytes = 0;
+    size_t paged_bytes = 0;
+    uint64_t last_settled = 0;
   };
 
   std::string_view text(extension::Kind kind, CallId id) const;

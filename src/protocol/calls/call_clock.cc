@@ -8,8 +8,10 @@ namespace keel {
 struct ClockAnchor {
   Duration at{};
   std::vector<ClockReading> readings;
+  std::vector<uint64_t> fresh;  // The clocks of those that were not old even then.
+  uint32_t series = 0;
 };
-KEEL_FIELDS(ClockAnchor, (1, at), (2, readings));
+KEEL_FIELDS(ClockAnchor, (1, at), (2, readings), (400, fresh), (401, series));
 
 namespace {
 
@@ -24,6 +26,10 @@ ClockAnchor anchor_in(const DeviceState& state) {
   return protobuf::decode<ClockAnchor>(Bytes(std::string(stored->second))).value_or(ClockAnchor{});
 }
 
+uint32_t new_series(const Context& context) {
+  return static_cast<uint32_t>(context.ports.clock.random()) | 1;
+}
+
 void add_reading(ClockAnchor& anchor, const ClockReading& reading) {
   const auto same = std::ranges::find(anchor.readings, reading.clock, &ClockReading::clock);
   if (same != anchor.readings.end()) {
@@ -36,7 +42,10 @@ void add_reading(ClockAnchor& anchor, const ClockReading& reading) {
 }  // namespace
 
 ClockReading Context::read_clock() const {
-  return {config.clock != 0 ? config.clock : life ? hash64(self().value, life.value) : 0, now()};
+  return {config.clock != 0 ? config.clock
+          : life            ? hash64(self().value, life.value)
+                            : 0,
+          now() + ports.clock.slept()};
 }
 
 // On a slow link even the latest answer is to a heartbeat of some time ago.
@@ -56,21 +65,32 @@ bool CallClock::hears_majority() const {
 
 bool CallClock::try_to_set() {
   const ClockAnchor anchor = anchor_in(journal_.state());
+  std::optional<Time> by_fresh;
+  std::optional<Time> by_old;
   // `later` was read no sooner than `asked_at`, by this host's clock.
   const auto bound = [&](const ClockReading& later, Time asked_at) {
     const auto earlier = std::ranges::find(anchor.readings, later.clock, &ClockReading::clock);
     if (earlier == anchor.readings.end() || earlier->time > later.time) return;
-    zero_ = std::max(zero_, std::optional(asked_at - (later.time - earlier->time) - anchor.at));
+    const Time zero = asked_at + context_.ports.clock.slept() - (later.time - earlier->time) - anchor.at;
+    if (std::ranges::count(anchor.fresh, later.clock) > 0) by_fresh = std::min(by_fresh.value_or(zero), zero);
+    by_old = std::max(by_old.value_or(zero), zero);
   };
   bound(context_.read_clock(), context_.now());
   for (const auto& [host, peer] : context_.peers) bound(peer.clock, peer.answered);
+  zero_ = by_fresh ? by_fresh : by_old;
+  series_ = anchor.series != 0 ? anchor.series : new_series(context_);
   return is_set();
+}
+
+void CallClock::start_afresh() {
+  zero_ = context_.read_clock().time;
+  series_ = new_series(context_);
 }
 
 Duration CallClock::stamp() {
   if (context_.now() - anchored_at_ > kAnchorLasts) anchored_clocks_.clear();
   renew_anchor();
-  return context_.now() - *zero_;
+  return context_.read_clock().time - *zero_;
 }
 
 void CallClock::follow_members() {
@@ -94,7 +114,9 @@ void CallClock::renew_anchor() {
     const ClockAnchor earlier = anchor_in(journal_.state());
     for (const ClockReading& reading : earlier.readings) add_reading(anchor, reading);
   }
-  anchor.at = now - zero_.value();
+  anchor.at = context_.read_clock().time - zero_.value();
+  anchor.fresh = fresh;
+  anchor.series = series_;
   journal_.record(device::Extension{extension::kCallClock, "", protobuf::encode(anchor)});
   anchored_at_ = now;
   anchored_clocks_ = std::move(fresh);

@@ -18,8 +18,13 @@ Result<CallRequest> parse_call(std::string_view text);
 // The program's own key, or an empty text. `key_header` is the outlet's, if it has one.
 Result<std::string> key_in(const CallRequest& request, const std::string& key_header);
 void put_key(CallRequest& request, const std::string& key_header, const std::string& key);
-// Fields do not count, since a library's retry may have a new date or trace id.
+// Of all but the fields, which call_print.h compares.
 uint64_t digest_of(const std::string& outlet, const CallRequest& request);
+
+// Whether a response with this status shows that its own attempt had no effect.
+inline bool is_refusal(uint32_t status) { return status / 100 == 4 || status == 307 || status == 308; }
+// Or that the call has taken effect, whichever attempt brought that about.
+inline bool is_success(uint32_t status) { return status / 100 == 2 || status == 303; }
 
 std::string to_string(CallId id);  // Such as "3.17".
 Result<CallId> parse_call_id(std::string_view text);

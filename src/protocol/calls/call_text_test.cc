@@ -38,7 +38,7 @@ TEST(CallText, AProgramsKeyIsInTheOutletsHeaderOrElseTheUsualOne) {
   EXPECT_EQ(key("X-Id:" + std::string(limits::kCallKey + 1, 'k') + "\n", "X-Id"), "refused");
 }
 
-TEST(CallBook, OwedCallsOutlastTheirResponsesAndAllThatIsNotOwed) {
+TEST(CallBook, KeysOutlastTheirResponsesAndOwedResponsesGoLast) {
   Journal journal;
   CallBook book(journal);
   for (uint64_t number = 1; number <= 12; ++number) {
@@ -54,7 +54,7 @@ TEST(CallBook, OwedCallsOutlastTheirResponsesAndAllThatIsNotOwed) {
   }
   const CallBook recalled(journal);
   for (uint64_t number = 1; number <= 12; ++number) {
-    EXPECT_EQ(recalled.with_key("o", std::to_string(number)) != nullptr, number % 2 == 1) << number;
+    EXPECT_NE(recalled.with_key("o", std::to_string(number)), nullptr) << number;
     EXPECT_EQ(!recalled.response({{1}, number}).empty(), number % 2 == 1 && number >= 5) << number;
   }
   while (!book.all().empty()) book.erase(book.all().begin()->first);

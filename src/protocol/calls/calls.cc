@@ -8,36 +8,53 @@ SwapVerdict verdict_of(uint32_t status) {
   return status / 100 == 2 ? SwapVerdict::made : SwapVerdict::answered;
 }
 
-std::string key_for(VmId vm, Generation generation, uint64_t number) {
-  return fmt::format("{:016x}-{:010x}-{:012x}", vm.value, generation.value % (1ULL << 40),
-                     number % (1ULL << 48));
+// A UUID of version 4 (RFC 9562), since some services take no other key.
+std::string random_key(Clock& clock) {
+  const uint64_t high = clock.random();
+  const uint64_t low = clock.random();
+  return fmt::format("{:08x}-{:04x}-4{:03x}-{:04x}-{:012x}", high >> 32, high >> 16 & 0xffff, high & 0xfff,
+                     0x8000 | low >> 50, low & 0xffff'ffff'ffff);
 }
 
 }  // namespace
 
-Calls::Calls(Context& context, const VmRecord& record, Journal& journal, Debts& debts, Hooks hooks)
+Calls::Calls(Context& context, const VmRecord& record, Journal& journal, PageCache& cache, Debts& debts,
+             Hooks hooks)
     : context_(context),
       record_(record),
       journal_(journal),
+      cache_(cache),
       debts_(debts),
       hooks_(std::move(hooks)),
       book_(journal),
       clock_(context, record, journal),
-      began_(context.now()) {}
+      began_(context.now()) {
+  debts_.read_calls_with(std::bind_front(&Calls::outcome_of, this));
+}
 
 Calls::~Calls() {
   if (!handed_over_) leave_flights();
+  leave_uncommitted();
 }
 
 void Calls::resume() {
+  pages_.emplace(
+      journal_, cache_, [this] { return context_.ports.clock.random(); }, [this] { return context_.now(); });
+  std::vector<Call> undated;  // A holder of 0.5.0 has settled these.
   for (const auto& [id, call] : book_.all()) {
     if (call.stage == CallStage::open) {
       begin(call);
       schedule(id, context_.now());
-    } else if (!call.callers.empty()) {
-      const Bytes response{std::string(book_.response(id))};
-      for (const Caller& caller : call.callers) deliver(call, caller, call.status, response);
+      if (call.key_is_programs && !may_have_arrived(call)) unchecked_.insert(id);
+      continue;
     }
+    for (const Caller& caller : call.callers) deliver_stored(call, caller);
+    if (call.stage == CallStage::answered && call.key_is_programs && call.debt == 0 && call.key_expiry == 0s)
+      undated.push_back(call);
+  }
+  for (Call& call : undated) {
+    call.key_expiry = pages_->expiry_from_now(call);
+    book_.put(std::move(call));
   }
   set_clock();
 }
@@ -50,6 +67,9 @@ void Calls::resume_after_loss(bool is_copy) {
   for (auto [id, call] : std::map(book_.all())) {
     if (call.stage == CallStage::answered || !call.has_effect) continue;
     if (is_copy) call.senders.clear();  // Whoever accepts a copy answers for its original.
+    if (const auto& origin = journal_.state().origin;
+        is_copy && origin && call.is_to_vm() && !call.original_id)
+      std::tie(call.original, call.original_id) = std::pair(origin->name, origin->id);
     if (call.stage == CallStage::in_doubt) {
       book_.put(std::move(call));
     } else if (call.callee_id && !is_copy) {
@@ -91,120 +111,127 @@ void Calls::hear(GuestCall news) {
     call.unattended = news.step == CallStep::unattended;
     book_.put(std::move(call));
   } else if (call.stage == CallStage::answered) {
-    call.debt = 0;
+    call.consumed = true;
     file_answered(std::move(call));
   }
 }
 
-void Calls::made(GuestCall news) {
-  follow_acknowledgements();
-  const uint64_t ticket = news.ticket;
-  const OutletNames& outlets = journal_.state().outlets;
-  const std::string& name = outlets[news.outlet];
-  const Result<CallRequest> request = parse_call(news.request);
-  if (!request) return refuse(ticket, CallError::invalid, request.error().message);
-  const CallOutlet* outlet = context_.ports.outlets.for_calls(name);
-  std::string callee = outlet == nullptr ? context_.ports.outlets.callee_of(name) : "";
-  if (outlet == nullptr && callee.empty())
-    return refuse(ticket, CallError::not_sent,
-                  fmt::format("{} has no HTTP outlet named {}", context_.self(), name));
-  // Each such call would hold one of its places for requests while it waited for another.
-  if (callee == record_.name)
-    return refuse(ticket, CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
+const CallTerms& Calls::terms_of(const std::string& outlet) const {
   static const CallTerms kNoKeys;
-  const CallTerms& terms = outlet != nullptr ? outlet->terms() : kNoKeys;
+  const CallOutlet* found = context_.ports.outlets.for_calls(outlet);
+  return found != nullptr ? found->terms() : kNoKeys;
+}
 
+void Calls::made(GuestCall news) {
+  follow_debts();
+  settle_what_was_read();
+  const std::string& name = journal_.state().outlets[news.outlet];
+  const Result<CallRequest> request = parse_call(news.request);
+  if (!request) return refuse(news, CallError::invalid, request.error().message);
+  const bool is_https = context_.ports.outlets.for_calls(name) != nullptr;
+  const CallTerms& terms = terms_of(name);
   Call call{.outlet = name,
             .has_effect = !request->only_reads(),
-            .callee = std::move(callee),
-            .callers = {{ticket}},
-            .ticket = ticket};
+            .callee = is_https ? "" : context_.ports.outlets.callee_of(name),
+            .callers = {{news.ticket}},
+            .ticket = news.ticket};
+  // Each such call would hold one of its places for requests while it waited for another.
+  if (call.callee == record_.name)
+    return refuse(news, CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
   if (call.has_effect) {
     Result<std::string> key = key_in(*request, terms.key_header);
-    if (!key) return refuse(ticket, CallError::invalid, key.error().message);
+    if (!key) return refuse(news, CallError::invalid, key.error().message);
     call.digest = digest_of(name, *request);
     call.key_is_programs = !key->empty();
     call.key = std::move(*key);
     call.key_header = terms.key_header;
     call.key_lifetime = terms.key_lifetime;
-    call.debt = debts_.note_call(news.serial);
   }
-  if (const Call* first = call.key_is_programs ? book_.with_key(name, call.key) : nullptr) {
-    if (first->digest == call.digest) return join(*first, news);
-    if (first->stage != CallStage::answered || first->debt != 0 || first->resolved != 0 ||
-        !first->callers.empty())
-      return refuse(ticket, CallError::key_reused,
-                    "another call has this key, with another method, path or body");
-    book_.erase(first->id);  // Whether a key may be used again is for the service to say.
-  } else if (const Call* equal =
-                 call.has_effect && call.key.empty() ? book_.unheard_of(call.digest) : nullptr) {
+  bool key_is_free = true;
+  if (call.key_is_programs) {
+    call.print = print_of(*request, terms);
+    if (const Call* first = book_.with_key(name, call.key))
+      return reuse_key(*first, std::move(call), *request, std::move(news));
+    const bool knows = cache_.attempt([&] { key_is_free = !pages_->with_key(name, call.key); });
+    key_is_free = knows && key_is_free;
+  } else if (const Call* equal = call.has_effect ? book_.unheard_of(call.digest) : nullptr) {
     return refuse(
-        ticket, CallError::duplicate,
+        news, CallError::duplicate,
         fmt::format("this equals call {}, which may have been made, and whose outcome the program has not "
                     "had. Give each call an Idempotency-Key",
                     to_string(equal->id)));
   }
-  if (!book_.has_room(name, outlets.size()))
-    return refuse(
-        ticket, CallError::not_sent,
-        "too many of the VM's calls are open, in doubt or owed: see `keel vm calls` and `keel vm swaps`");
-  add(std::move(call), std::move(news.request));
+  if (const std::string why = why_no_room(call); !why.empty()) return refuse(news, CallError::not_sent, why);
+  if (call.has_effect) note_request(call, news.serial);
+  add(std::move(call), std::move(news.request), key_is_free);
 }
 
-void Calls::add(Call call, std::string request) {
+void Calls::note_request(Call& call, uint64_t serial) {
+  call.debt != 0 ? debts_.note_repeat(call.debt, serial) : void(call.debt = debts_.note_call(serial));
+}
+
+std::string Calls::why_no_room(const Call& call) const {
+  if (!call.is_to_vm() && context_.ports.outlets.for_calls(call.outlet) == nullptr)
+    return fmt::format("{} has no HTTP outlet named {}", context_.self(), call.outlet);
+  if (call.key_is_programs && !pages_->has_room_for_keys())
+    return "the VM's room for the keys of its calls is full, until the oldest expire";
+  if (!book_.has_room(call.outlet, journal_.state().outlets.size()) ||
+      (call.key_is_programs && !pages_->has_room_for_responses(1)))
+    return "too many of the VM's calls are open, in doubt or owed: see `keel vm calls` and `keel vm swaps`";
+  return "";
+}
+
+void Calls::add(Call call, std::string request, bool key_is_free) {
   const CallId id = call.id = next_id();
-  if (call.key.empty() && !call.key_header.empty()) {
-    // If every disk and the lease store were put back together, even generations would be used again.
-    if (!key_offset_) key_offset_ = context_.ports.clock.random();
-    call.key = key_for(record_.id, id.generation, *key_offset_ + id.number);
-  }
+  if (call.key.empty() && !call.key_header.empty()) call.key = random_key(context_.ports.clock);
   if (call.is_to_vm()) call.lane = lanes_.with_room(call.callee);
   begin(call);
-  if ((!call.is_to_vm() || bind(call)) && call.has_effect && may_claim(call)) claim(call);
+  if (!key_is_free) unchecked_.insert(id);
+  const bool may_leave = call.is_to_vm() ? bind(call)
+                                         : !call.key_header.empty() ||
+                                               (has_connection(call) && routes_[call.outlet].pause == 0s);
+  if (may_leave && call.has_effect && may_claim(call)) claim(call);
   book_.put(std::move(call), std::move(request), std::nullopt);
   await_commit(id);
 }
 
-void Calls::join(Call first, const GuestCall& repeat) {
-  if (first.stage == CallStage::in_doubt)
-    return refuse(repeat.ticket, CallError::in_doubt,
-                  fmt::format("call {} is in doubt: {}", to_string(first.id), first.why));
-  Attempt answer{.status = first.status, .response = Bytes(std::string(book_.response(first.id)))};
-  if (first.stage == CallStage::answered && answer.response.empty()) {
-    return refuse(repeat.ticket, CallError::already_made,
-                  first.status == 0
-                      ? "an operator has found that the call with this key was sent"
-                      : fmt::format("the call with this key got the status {}, and its response is not kept",
-                                    first.status));
-  }
-  if (const auto open = open_.find(first.id);
-      open != open_.end() && open->second.state == Open::State::answered)
-    answer = open->second.last;
-
-  Caller caller{repeat.ticket, first.ticket};
-  std::optional<Caller> gone;
-  // Or a program that goes on retrying one stuck call would use up its room for all the others.
-  if (first.unattended && answer.response.empty() && !first.callers.empty()) {
-    gone = first.callers.back();
-    first.callers.pop_back();
-    caller.replaces = gone->replaces;
-  }
-  first.callers.push_back(caller);
-  first.ticket = repeat.ticket;
-  first.debt = debts_.note_call(repeat.serial);
-  first.unattended = false;
-  deliver(first, caller, answer.status, answer.response);
-  book_.put(std::move(first));
-  // Only now, since a ticket is one call's at a time.
-  if (gone) refuse(gone->ticket, CallError::duplicate, "a later request waits for this call");
+void Calls::refuse(const GuestCall& request, CallError error, std::string_view why) {
+  refuse(request.ticket, request.serial != 0 ? debts_.note_call(request.serial) : 0, error, why);
 }
 
 // The answer is in the book like any other, since a later holder may have to give it.
-void Calls::refuse(uint64_t ticket, CallError error, std::string_view why) {
+void Calls::refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why) {
   const Bytes response = error_response(error, why);
-  Call refusal{.id = next_id(), .stage = CallStage::answered, .has_effect = false, .callers = {{ticket}}};
+  Call refusal{.id = next_id(),
+               .stage = CallStage::answered,
+               .has_effect = false,
+               .callers = {{ticket}},
+               .debt = debt};
   deliver(refusal, {ticket}, 0, response);
   book_.put(std::move(refusal), std::nullopt, std::string(response.view()));
+}
+
+// Once the kernel has taken those answers, it has the call owed no more.
+void Calls::turn_callers_away(Call call, CallError error, std::string_view why) {
+  const std::vector<Caller> callers = std::exchange(call.callers, {});
+  const uint64_t debt = call.debt;
+  call.ticket = 0;
+  call.consumed = !callers.empty();
+  close(call.id);
+  book_.put(std::move(call));
+  for (const Caller& caller : callers) refuse(caller.ticket, debt, error, why);
+}
+
+// Its effect is known, though the service has given it no response.
+void Calls::end_unsent(Call call, CallError error, std::string_view why) {
+  KEEL_ASSERT(call.effect != Effect::may_have_run);
+  const CallId id = call.id;
+  call.stage = CallStage::answered;
+  call.senders.clear();
+  call.unattended = false;
+  if (call.effect == Effect::none) call.key_is_programs = false;
+  turn_callers_away(std::move(call), error, why);
+  file_answered(*book_.find(id));
 }
 
 // An empty response has no pieces.
@@ -220,7 +247,13 @@ void Calls::taken(const CallAnswer& answer) {
   if (known == nullptr) return;
   Call call = *known;
   std::erase_if(call.callers, [&](const Caller& caller) { return caller.ticket == answer.ticket; });
-  if (call.stage == CallStage::answered) return file_answered(std::move(call));
+  if (call.stage == CallStage::answered) {
+    const uint64_t refused = call.has_effect ? 0 : call.debt;
+    file_answered(std::move(call));
+    const Call* subject = book_.with_debt(refused);
+    if (subject != nullptr && subject->stage == CallStage::answered) file_answered(*subject);
+    return;
+  }
   const auto open = open_.find(call.id);
   const bool ends =
       call.callers.empty() && open != open_.end() && open->second.state == Open::State::answered;
@@ -230,46 +263,44 @@ void Calls::taken(const CallAnswer& answer) {
 // Only a key can fetch a response again.
 void Calls::store_answer(Call call) {
   const Attempt answer = open_.at(call.id).last;
+  call.effect = open_.at(call.id).effect;
+  keep_until_commit(call, answer);
   close(call.id);
   call.stage = CallStage::answered;
   call.status = answer.status;
   call.senders.clear();
   call.key_header.clear();
   if (!call.key_is_programs) call.key.clear();
-  debts_.call_decided(call.debt, verdict_of(call.status));
   const bool is_wanted = call.key_is_programs || !call.callers.empty();
   file_answered(std::move(call), std::string(is_wanted ? answer.response.view() : ""));
-}
-
-// A program that has had a failure, and sends the same key again, means the service to think again.
-void Calls::file_answered(Call call, std::optional<std::string> response) {
-  if (call.callers.empty() && call.debt <= acknowledged_) {
-    if (!call.key_is_programs || verdict_of(call.status) != SwapVerdict::made) return book_.erase(call.id);
-    call.ticket = call.debt = 0;
-    call.unattended = false;
-  }
-  book_.put(std::move(call), "", std::move(response));
-  book_.trim();
 }
 
 void Calls::drop_read(const Call& call) {
   if (call.stage != CallStage::open || open_.at(call.id).state == Open::State::answered) return;
   close(call.id);
   book_.erase(call.id);
-  refuse(call.ticket, CallError::in_doubt, "its caller has gone");
+  refuse(call.ticket, 0, CallError::in_doubt, "its caller has gone");
 }
 
 void Calls::program_ended() {
+  awaiting_pages_.clear();
+  std::vector<Call> refusals;
   std::vector<CallId> its_own;
   for (const auto& [id, call] : book_.all()) {
-    if (call.ticket != 0 || !call.callers.empty()) its_own.push_back(id);
+    if (!call.has_effect && call.debt != 0) {
+      refusals.push_back(call);
+    } else if (call.ticket != 0 || !call.callers.empty()) {
+      its_own.push_back(id);
+    }
   }
+  for (Call& refusal : refusals) owe_refusal(std::move(refusal));
   for (const CallId id : its_own) {
     if (book_.find(id) == nullptr) continue;  // It had to make room.
     Call call = *book_.find(id);
     call.callers.clear();
     call.ticket = 0;
     call.unattended = true;
+    call.replayed = false;
     if (!call.has_effect) {
       close(id);
       book_.erase(id);
@@ -283,20 +314,32 @@ void Calls::program_ended() {
   }
 }
 
-// The kernel's list has as open all whose answers it had not taken.
-void Calls::debts_collected() {
-  for (const auto& [id, call] : book_.all()) {
-    if (call.stage == CallStage::answered) debts_.call_decided(call.debt, verdict_of(call.status));
-    if (call.stage == CallStage::in_doubt) debts_.call_decided(call.debt, SwapVerdict::in_doubt);
+// The kernel never took it, and lists its request as open. So a record must stay to say otherwise.
+void Calls::owe_refusal(Call refusal) {
+  if (const Call* subject = book_.with_debt(refusal.debt)) {
+    Call call = *subject;
+    call.consumed = false;
+    book_.erase(refusal.id);
+    return book_.put(std::move(call));
   }
+  refusal.has_effect = true;
+  refusal.effect = Effect::none;
+  refusal.callers.clear();
+  book_.put(std::move(refusal), std::nullopt, "");
 }
 
-void Calls::follow_acknowledgements() {
-  if (std::exchange(acknowledged_, debts_.acknowledged()) == debts_.acknowledged()) return;
-  for (const CallId id : std::set(book_.owed())) {
-    const Call* call = book_.find(id);
-    if (call != nullptr && call->debt <= acknowledged_) file_answered(*call);
+std::optional<CallOutcome> Calls::outcome_of(uint64_t debt) const {
+  const Call* call = book_.with_debt(debt);
+  if (call == nullptr) return std::nullopt;
+  CallOutcome outcome{call->id, SwapVerdict::open, call->status};
+  if (call->stage == CallStage::in_doubt) {
+    outcome.verdict = SwapVerdict::in_doubt;
+  } else if (call->status != 0) {
+    outcome.verdict = verdict_of(call->status);
+  } else if (call->stage == CallStage::answered) {
+    outcome.verdict = call->effect == Effect::none ? SwapVerdict::refused : SwapVerdict::made;
   }
+  return outcome;
 }
 
 }  // namespace keel

@@ -6,7 +6,10 @@
 // - Once an attempt may have arrived, another is made only with the same key, in the first half of its life,
 //   or to the same VM under the same number.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
-// - A call that has an effect stays in the book until its outcome is consumed, acknowledged or resolved.
+// - A call that has an effect stays in the book, with any unread response, while it is open, in doubt or
+// owed.
+// - A program's key belongs to one call at a time. Unless that call is known to have had no effect, the key
+//   then stays in the book or in pages for its lifetime, and no other request is sent under it.
 //
 // The times here decide only when to try again, and when to say that an outcome is unknown.
 #pragma once
@@ -14,6 +17,7 @@
 #include "protocol/calls/call_book.h"
 #include "protocol/calls/call_clock.h"
 #include "protocol/calls/call_list.h"
+#include "protocol/calls/call_pages.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/calls/vm_calls.h"
 #include "protocol/devices/debts.h"
@@ -21,6 +25,13 @@
 namespace keel {
 
 struct ServiceReply;
+
+// Of one outlet.
+struct PendingCalls {
+  size_t open = 0;  // Those that have an effect, and no answer yet.
+  size_t in_doubt = 0;
+  bool awaited = false;  // The present program has called it, and it is silent.
+};
 
 class Calls {
  public:
@@ -31,7 +42,8 @@ class Calls {
   };
 
   // `record` follows the holder's.
-  Calls(Context& context, const VmRecord& record, Journal& journal, Debts& debts, Hooks hooks);
+  Calls(Context& context, const VmRecord& record, Journal& journal, PageCache& cache, Debts& debts,
+        Hooks hooks);
   ~Calls();
 
   // calls.cc: the guest's side. None of these cuts a checkpoint.
@@ -43,13 +55,20 @@ class Calls {
   void taken(const CallAnswer& answer);
   void hear(GuestCall news);
   void program_ended();
-  void debts_collected();
+  std::optional<CallOutcome> outcome_of(uint64_t debt) const;
+
+  // calls_keys.cc
+  void
+  read_pages();  // Goes on with all that waits for pages. The cache then wants a supply, if any still does.
+  void record() { pages_->record(); }  // Before each checkpoint.
 
   // calls_sending.cc
   // What to do once all that is recorded by now has been committed, if anything.
   std::function<void()> release();
   void pump(Time lease_deadline);
   void tick(bool guest_runs);
+
+  // calls_reports.cc
   void hand_over();  // It sends no more.
   // False if the report's sender must go on repeating it.
   bool on(const CallReport& report);
@@ -63,11 +82,11 @@ class Calls {
   OutletNames outlets_in_use() const;
   bool cannot_reach(const std::string& outlet) const;
   size_t stuck_at(const std::string& outlet) const;
-  std::string trouble() const;  // Why some call waits, if any does.
+  std::map<std::string, PendingCalls> pending() const;  // By outlet.
+  std::string trouble() const;                          // Why some call waits, if any does.
   void describe(VmStatus& status) const;
   CallList list() const;
-  // The holders that were allowed to send a call in doubt.
-  std::vector<CallSender> senders_of(CallId id) const;
+  const Call* in_doubt(CallId id) const;
   Result<> resolve(CallId id, Resolution resolution);
 
  private:
@@ -76,6 +95,7 @@ class Calls {
     enum class State : uint8_t {
       uncommitted,  // It waits for a checkpoint.
       due,          // It is looked at again at `due`.
+      dialing,      // It only looks for a connection.
       flying,
       answered,  // The book lacks that until the guest has taken it.
     };
@@ -83,49 +103,93 @@ class Calls {
     State state = State::uncommitted;
     Time due = kLongAgo;
     Time since;
-    Time reported_at;  // When its last sender last said that a report will follow.
     bool report_came = false;
     bool maybe_sent = false;  // By this holder.
     Duration wait{};          // Before the latest try.
     std::shared_ptr<Flight> flight;
     Attempt last;
-    uint32_t last_status = 0;
-    std::optional<CallId> sent_as;  // For a read whose own number its callee has forgotten.
+    uint32_t last_status = 0;              // A success stays.
+    Effect effect = Effect::may_have_run;  // Once it is answered.
+    std::optional<CallId> sent_as;         // For a read whose own number its callee has forgotten.
+  };
+
+  // And of an outlet.
+  struct Route {
+    Time reached_at = kLongAgo;  // It last had a connection there, or an answer from the VM `callee`.
+    VmId callee;
+    Time ended_at = kLongAgo;  // A call last got its outcome.
+    // After a 5xx without keys, calls go one at a time until one has an outcome.
+    Duration pause{};
+    Time pause_ends;
+    std::optional<CallId> trial;
   };
 
   // calls.cc
+  const CallTerms& terms_of(const std::string& outlet) const;
   void made(GuestCall news);
-  void join(Call first, const GuestCall& repeat);
-  void add(Call call, std::string request);
-  void refuse(uint64_t ticket, CallError error, std::string_view why);
+  void note_request(Call& call, uint64_t serial);
+  std::string why_no_room(const Call& call) const;
+  void add(Call call, std::string request, bool key_is_free);
+  void refuse(const GuestCall& request, CallError error, std::string_view why);
+  void refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why);
+  void turn_callers_away(Call call, CallError error, std::string_view why);
+  void end_unsent(Call call, CallError error, std::string_view why);
   void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response) const;
   void store_answer(Call call);
-  void file_answered(Call call, std::optional<std::string> response = std::nullopt);
   void drop_read(const Call& call);
-  void follow_acknowledgements();
+  void owe_refusal(Call refusal);
   CallId next_id() { return {record_.generation, ++last_number_}; }
+
+  // calls_keys.cc
+  static std::string already_made(const Call& first);
+  std::string difference_from(const Call& first, const Call& call, const CallRequest& request) const;
+  void reuse_key(Call first, Call call, const CallRequest& request, GuestCall news);
+  bool fetch(Call& call, const Call& first) const;  // Makes it a resend of the first, if that is safe.
+  void join(Call first, const GuestCall& repeat);
+  void deliver_stored(const Call& call, const Caller& caller);
+  bool check_key(CallId id);
+  bool is_owed(const Call& call) const;
+  void file_answered(Call call, std::optional<std::string> response = std::nullopt);
+  void trim();
+  void follow_debts();
+  void settle_what_was_read();
 
   // calls_sending.cc
   bool is_mine(const Call& call) const;
   bool may_have_arrived(const Call& call) const;
   bool may_claim(const Call& call) const;
-  Time key_expiry(const Call& call, const CallTerms& terms) const;
+  bool has_connection(const Call& call) const;
+  Time resend_deadline(const Call& call) const;
   void set_clock();
   void begin(const Call& call);
   void await_commit(CallId id);
   void schedule(CallId id, Time due);
   void close(CallId id);
   void claim(Call& call);
+  void give_up_claim(Call call);
   void step(const Call& call);
+  std::optional<Time> awaits_report_until(const Call& call) const;
+  bool has_its_turn(const Call& call);
+  void dial(CallId id, CallOutlet& outlet);
   std::string why_no_resend(const Call& call, const CallOutlet* outlet) const;
   void send(const Call& call, CallOutlet& outlet);
   void on_attempt(CallId id, Attempt attempt);
+  void pause_after_failure(const Call& call, const Attempt& attempt);
+  std::optional<Effect> effect_of(const Call& call, uint32_t status) const;  // Nothing if it is no outcome.
+  void answer(const Call& call, Effect effect);
+  void try_again(const Call& call);
   void store_answers();
+
+  // calls_reports.cc
+  void keep_until_commit(const Call& call, const Attempt& attempt);
   void leave_flights();
+  void leave_uncommitted();
+  void note_late_report(Call call, const CallReport& report);
 
   // calls_to_vms.cc
-  bool bind(Call& call) const;  // False if this host knows of no VM with the callee's name.
+  bool bind(Call& call) const;  // False if this host must first ask which VM has the callee's name.
   void step_to_vm(Call call);
+  void note_callee(const std::string& outlet, VmId callee);
   void commit_binding(Call call);
   void ask_callee(CallId id, Submission submission, Callback<std::string> done);
   void submit(const Call& call);
@@ -138,26 +202,33 @@ class Calls {
   // calls_doubts.cc
   std::string what_happened(const Call& call) const;
   void doubt(Call call, const std::string& why, CallError error = CallError::in_doubt);
-  void note_late_report(Call call, const CallReport& report);
 
   Context& context_;
   const VmRecord& record_;
   Journal& journal_;
+  PageCache& cache_;
   Debts& debts_;
   Hooks hooks_;
   CallBook book_;
+  std::optional<CallPages> pages_;
   CallClock clock_;
   const Time began_;
   const std::shared_ptr<std::atomic<Time>> lease_ = std::make_shared<std::atomic<Time>>(kLongAgo);
   std::map<CallId, Open> open_;
   std::set<std::pair<Time, CallId>> due_;
   std::vector<CallId> uncut_;
+  std::set<CallId> unchecked_;  // The pages have yet to show that their keys are free.
+  std::deque<std::pair<CallId, Caller>> awaiting_pages_;  // For their responses.
+  std::map<std::string, Route> routes_;
+  // How attempts ended, until a checkpoint that says so is committed. Those of the next one are last.
+  std::deque<CallReport> uncommitted_;
+  size_t uncommitted_uncut_ = 0;
+  std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
   CallLanes lanes_;
   std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;
   std::set<std::string> unreached_;  // Outlets at which the latest attempt found no connection.
   uint64_t last_number_ = 0;
-  std::optional<uint64_t> key_offset_;
-  uint64_t acknowledged_ = 0;  // Of the owed list, as the book has it.
+  std::optional<uint64_t> debts_edition_;  // That the book has followed.
   bool handed_over_ = false;
   Time trouble_noted_at_ = kLongAgo;
 };

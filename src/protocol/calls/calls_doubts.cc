@@ -15,40 +15,28 @@ std::string Calls::what_happened(const Call& call) const {
   if (open.state == Open::State::answered) return "";
   if (!open.last.why.empty()) return open.last.why;
   if (open.last_status != 0)
-    return fmt::format("the service answered a resend with the status {}", open.last_status);
+    return fmt::format("the service answered {}with the status {}", open.last_status < 500 ? "a resend " : "",
+                       open.last_status);
   if (!call.senders.empty() && !is_mine(call))
     return fmt::format("{} may have sent it while it held the VM", call.senders.back().host);
-  return may_have_arrived(call) ? "it may have been sent" : "";
+  if (may_have_arrived(call)) return "it may have been sent";
+  const auto route = routes_.find(call.outlet);
+  const bool is_paused = call.has_effect && route != routes_.end() && route->second.pause > 0s;
+  return is_paused ? "the service has failed, so calls go one at a time" : "";
 }
 
 void Calls::doubt(Call call, const std::string& why, CallError error) {
+  if (call.effect == Effect::ran) return end_unsent(call, CallError::already_made, already_made(call));
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
-  debts_.call_decided(call.debt, SwapVerdict::in_doubt);
-  const std::vector<Caller> callers = std::exchange(call.callers, {});
   const Open& open = open_.at(call.id);
+  if (open.last_status != 0) keep_until_commit(call, {Delivery::unknown, why, open.last_status});
   call.stage = CallStage::in_doubt;
+  call.effect = open.effect;
   call.status = open.last_status;
   call.report_follows = !open.report_came;
   call.why = why;
-  call.ticket = 0;
-  close(call.id);
-  book_.put(std::move(call));
-  for (const Caller& caller : callers) refuse(caller.ticket, error, text);
-}
-
-// The program has been told that nobody knows, and may have acted on that. So this only informs the operator.
-void Calls::note_late_report(Call call, const CallReport& report) {
-  if (!std::exchange(call.report_follows, false)) return;
-  const HostId& host = call.senders.back().host;
-  if (report.attempt.delivery == Delivery::answered) {
-    call.status = report.attempt.status;
-    call.why +=
-        fmt::format(". {} has since said that the service answered with the status {}", host, call.status);
-  } else if (report.attempt.delivery == Delivery::unsent && !report.sent_before && !call.maybe_sent) {
-    call.why += fmt::format(". {} has since said that it did not send it", host);
-  }
-  book_.put(std::move(call));
+  turn_callers_away(std::move(call), error, text);
 }
 
 OutletNames Calls::outlets_in_use() const {
@@ -73,11 +61,30 @@ size_t Calls::stuck_at(const std::string& outlet) const {
   });
 }
 
+std::map<std::string, PendingCalls> Calls::pending() const {
+  std::map<std::string, PendingCalls> all;
+  for (const auto& [outlet, count] : book_.doubts_by_outlet()) {
+    if (count > 0) all[outlet].in_doubt = count;
+  }
+  for (const auto& [id, open] : open_) {
+    if (open.state == Open::State::answered) continue;
+    const Call& call = *book_.find(id);
+    if (call.has_effect) ++all[call.outlet].open;
+    const auto route = routes_.find(call.outlet);
+    const Time silent_since =
+        std::max(open.since, route != routes_.end() ? route->second.ended_at : kLongAgo);
+    if (!call.callers.empty() && context_.now() - silent_since > kOverdue) all[call.outlet].awaited = true;
+  }
+  return all;
+}
+
 std::string Calls::trouble() const {
   for (const auto& [id, open] : open_) {
-    // One failure is routine.
-    if (open.wait <= timing::kRetry || open.state == Open::State::answered) continue;
     const Call& call = *book_.find(id);
+    const auto route = routes_.find(call.outlet);
+    const Duration pause = call.has_effect && route != routes_.end() ? route->second.pause : 0s;
+    // One failure is routine.
+    if (std::max(open.wait, pause) <= timing::kRetry || open.state == Open::State::answered) continue;
     return fmt::format("calls wait for the outlet {}: {}", call.outlet, what_happened(call));
   }
   return "";
@@ -110,36 +117,33 @@ CallList Calls::list() const {
   return list;
 }
 
-std::vector<CallSender> Calls::senders_of(CallId id) const {
+const Call* Calls::in_doubt(CallId id) const {
   const Call* call = book_.find(id);
-  return call != nullptr && call->stage == CallStage::in_doubt ? call->senders : std::vector<CallSender>{};
+  return call != nullptr && call->stage == CallStage::in_doubt ? call : nullptr;
 }
 
 Result<> Calls::resolve(CallId id, Resolution resolution) {
-  const Call* known = book_.find(id);
-  if (known == nullptr || known->stage != CallStage::in_doubt)
+  const Call* known = in_doubt(id);
+  if (known == nullptr)
     return fail(Errc::conflict, reason::kNotInDoubt, "call {} is not in doubt, or has been resolved already",
                 to_string(id));
   const bool was_sent = resolution == Resolution::sent;
-  if (!was_sent && known->status / 100 == 2) {
-    return fail(Errc::conflict, reason::kWasAnswered,
-                "call {} was sent: the service answered with the status {}", to_string(id), known->status);
-  }
-  if (!was_sent || !known->key_is_programs) {
-    book_.erase(id);
-    return {};
+  if (!was_sent && (known->effect == Effect::ran || is_success(known->status))) {
+    return fail(Errc::conflict, reason::kWasAnswered, "call {} was sent: {}", to_string(id),
+                known->status == 0 ? known->why
+                                   : fmt::format("the service answered with the status {}", known->status));
   }
   // The program may still be retrying, and never gets this outcome.
   Call call = *known;
   call.stage = CallStage::answered;
+  call.effect = was_sent ? Effect::ran : Effect::none;
+  call.key_is_programs = call.key_is_programs && was_sent;
   call.senders.clear();
   call.why.clear();
   call.status = 0;
-  call.debt = 0;
   call.unattended = false;
-  call.resolved = book_.last_resolved() + 1;
-  book_.put(std::move(call), "", std::nullopt);
-  book_.trim();
+  call.resolved = was_sent ? book_.last_settled() + 1 : 0;
+  file_answered(std::move(call));
   return {};
 }
 

@@ -7,9 +7,8 @@ namespace {
 // Waits double up to these. An attempt that finds no connection costs the service nothing.
 constexpr Duration kLongestRedial = 2s;
 constexpr Duration kLongestResend = 30s;
-// For a sign of life from a holder that has handed over. A call with a key loses little by a resend.
-constexpr Duration kReportWait = 5s;
-constexpr Duration kReportWaitWithKey = 1500ms;
+// A connection, or a callee's answer, shows for so long that a call could leave.
+constexpr Duration kConnectionLasts = 1s;
 // For the members' answers to a heartbeat, which have readings of their clocks.
 constexpr Duration kClockWait = 1s;
 constexpr Duration kReminder = 60s;  // Between events about trouble.
@@ -25,12 +24,22 @@ bool Calls::may_have_arrived(const Call& call) const {
 }
 
 bool Calls::may_claim(const Call& call) const {
-  if (handed_over_ || context_.leaving || !clock_.is_set()) return false;
+  if (handed_over_ || context_.leaving || !clock_.is_set() || unchecked_.contains(call.id)) return false;
+  // Its response must have room, even if nobody reads any.
+  if (call.key_is_programs && call.senders.empty() &&
+      !pages_->has_room_for_responses(book_.claimed_with_keys() + 1))
+    return false;
   return call.key_header.empty() || clock_.hears_majority();
 }
 
-Time Calls::key_expiry(const Call& call, const CallTerms& terms) const {
+bool Calls::has_connection(const Call& call) const {
+  const auto route = routes_.find(call.outlet);
+  return route != routes_.end() && context_.now() - route->second.reached_at < kConnectionLasts;
+}
+
+Time Calls::resend_deadline(const Call& call) const {
   if (call.key_header.empty()) return Time::max();
+  const CallTerms& terms = terms_of(call.outlet);
   const Duration lifetime = terms.key_header.empty() ? call.key_lifetime : terms.key_lifetime;
   return clock_.host_time(call.first_allowed) + std::min(call.key_lifetime, lifetime) / 2;
 }
@@ -42,16 +51,15 @@ void Calls::set_clock() {
     if (!call.key_header.empty() && may_have_arrived(call) && open.state != Open::State::answered)
       aged.push_back(call);
   }
-  if (!aged.empty() && (holds_program() || !clock_.hears_majority() || clock_.try_to_set() ||
-                        context_.now() - began_ < kClockWait))
-    return;
+  if (!aged.empty() && (holds_program() || !clock_.hears_majority())) return;
+  if (clock_.try_to_set() || (!aged.empty() && context_.now() - began_ < kClockWait)) return;
   for (Call& call : aged)
     doubt(std::move(call), "it may have been sent, and no clock that could bound its key's age has run on");
   clock_.start_afresh();
 }
 
 void Calls::begin(const Call& call) {
-  open_[call.id] = {.since = context_.now(), .reported_at = context_.now()};
+  open_[call.id] = {.since = context_.now()};
   if (call.is_to_vm() && call.has_effect) lanes_.add({call.callee, call.lane}, call.id);
 }
 
@@ -73,16 +81,21 @@ void Calls::close(CallId id) {
   if (!closed) return;
   due_.erase({closed.mapped().due, id});
   if (closed.mapped().flight) closed.mapped().flight->on_end = nullptr;
-  if (const Call& call = *book_.find(id); call.is_to_vm() && call.has_effect)
-    ended_uncut_.push_back({{call.callee, call.lane}, id});
+  const Call& call = *book_.find(id);
+  Route& route = routes_[call.outlet];
+  if (closed.mapped().state != Open::State::answered) route.ended_at = context_.now();
+  if (route.trial == id) route.trial.reset();
+  if (call.is_to_vm() && call.has_effect) ended_uncut_.push_back({{call.callee, call.lane}, id});
 }
 
 std::function<void()> Calls::release() {
-  if (uncut_.empty() && ended_uncut_.empty()) return nullptr;
-  return [this, cut = std::exchange(uncut_, {}), ended = std::exchange(ended_uncut_, {})] {
+  if (uncut_.empty() && ended_uncut_.empty() && uncommitted_uncut_ == 0) return nullptr;
+  return [this, cut = std::exchange(uncut_, {}), ended = std::exchange(ended_uncut_, {}),
+          reports = std::exchange(uncommitted_uncut_, 0)] {
+    uncommitted_.erase(uncommitted_.begin(), uncommitted_.begin() + static_cast<ptrdiff_t>(reports));
     for (const auto& [lane, id] : ended) lanes_.remove(lane, id);
     for (const CallId id : cut) {
-      if (open_.contains(id)) schedule(id, kLongAgo);
+      if (open_.contains(id) && open_.at(id).state == Open::State::uncommitted) schedule(id, kLongAgo);
     }
   };
 }
@@ -102,7 +115,7 @@ void Calls::pump(Time lease_deadline) {
 
 void Calls::tick(bool guest_runs) {
   if (handed_over_) return;
-  follow_acknowledgements();
+  follow_debts();
   if (!guest_runs) store_answers();
   const auto has_key = [this](const auto& open) { return !book_.find(open.first)->key_header.empty(); };
   if (clock_.is_set() && std::ranges::any_of(open_, has_key)) clock_.follow_members();
@@ -110,30 +123,57 @@ void Calls::tick(bool guest_runs) {
 
 void Calls::claim(Call& call) {
   call.maybe_sent = may_have_arrived(call);
-  if (!call.maybe_sent && !call.key_header.empty()) call.first_allowed = clock_.stamp();
+  if (!call.maybe_sent && !call.key_header.empty()) {
+    call.first_allowed = clock_.stamp();
+    call.clock_series = clock_.series();
+  }
   // One answer of a host shows that all its generations have ceased to send.
   std::erase_if(call.senders, [this](const CallSender& sender) { return sender.host == context_.self(); });
   call.senders.push_back({record_.generation, context_.self()});
   call.report_follows = false;
 }
 
+// Without keys, a failover would leave a claimed call in doubt. So one that has to wait is nobody's.
+void Calls::give_up_claim(Call call) {
+  if (!is_mine(call) || may_have_arrived(call)) return;
+  keep_until_commit(call, {Delivery::unsent});
+  call.senders.pop_back();
+  book_.put(std::move(call));
+}
+
 void Calls::step(const Call& call) {
-  if (call.is_to_vm()) return step_to_vm(call);
   const CallId id = call.id;
   const Time now = context_.now();
-  Open& open = open_.at(id);
-  const Time report_due = open.reported_at + (call.key_header.empty() ? kReportWait : kReportWaitWithKey);
-  if (call.report_follows && !open.report_came && now < report_due) return schedule(id, report_due);
+  if (const std::optional<Time> until = awaits_report_until(call)) return schedule(id, *until);
+  if (unchecked_.contains(id)) return schedule(id, now + 1ns);
 
   CallOutlet* outlet = context_.ports.outlets.for_calls(call.outlet);
   const bool is_resend = call.has_effect && may_have_arrived(call);
-  if (const std::string why = is_resend ? why_no_resend(call, outlet) : ""; !why.empty())
+  const bool has_other_kind =
+      call.is_to_vm() ? outlet != nullptr : !context_.ports.outlets.callee_of(call.outlet).empty();
+  if (has_other_kind && !is_resend) {
+    Call stranded = call;
+    stranded.effect = Effect::none;
+    return end_unsent(std::move(stranded), CallError::not_sent, "its outlet has changed its kind");
+  }
+  if (call.is_to_vm()) return step_to_vm(call);
+  if (const std::string why = has_other_kind ? "its outlet has changed its kind"
+                              : is_resend    ? why_no_resend(call, outlet)
+                                             : "";
+      !why.empty())
     return doubt(call, fmt::format("{}, and {}", what_happened(call), why));
   if (outlet == nullptr) return on_attempt(id, {Delivery::unsent, "this host's keeld.toml does not have it"});
+  if (call.has_effect && call.key_header.empty()) {
+    if (!has_its_turn(call)) {
+      give_up_claim(call);
+      return schedule(id, now + timing::kRetry);
+    }
+    if (!is_mine(call) && !has_connection(call)) return dial(id, *outlet);
+  }
   // The key of a call that has never left can begin its life again.
   const auto is_stale = [&] {
-    const Time expiry = key_expiry(call, outlet->terms());
-    return !call.key_header.empty() && now - clock_.host_time(call.first_allowed) > expiry - now;
+    return !call.key_header.empty() &&
+           now - clock_.host_time(call.first_allowed) > resend_deadline(call) - now;
   };
   if (!call.has_effect || (is_mine(call) && (is_resend || !is_stale()))) return send(call, *outlet);
   if (!may_claim(call)) return schedule(id, now + timing::kRetry);
@@ -143,12 +183,30 @@ void Calls::step(const Call& call) {
   await_commit(id);
 }
 
+bool Calls::has_its_turn(const Call& call) {
+  Route& route = routes_[call.outlet];
+  if (route.pause > 0s && !route.trial && context_.now() >= route.pause_ends) route.trial = call.id;
+  return route.pause == 0s || route.trial == call.id;
+}
+
+void Calls::dial(CallId id, CallOutlet& outlet) {
+  Open& open = open_.at(id);
+  open.state = Open::State::dialing;
+  const std::weak_ptr flight = open.flight = std::make_shared<Flight>();
+  outlet.ping([this, id, flight](const Result<>& connected) {
+    if (flight.expired()) return;
+    open_.at(id).flight.reset();
+    on_attempt(id, {Delivery::unsent, connected ? "" : connected.error().message});
+    pump(lease_->load());
+  });
+}
+
 std::string Calls::why_no_resend(const Call& call, const CallOutlet* outlet) const {
   const CallTerms& terms =
       outlet != nullptr ? outlet->terms() : CallTerms{call.key_header, call.key_lifetime};
   if (call.key_header.empty()) return "the outlet has no keys";
   if (!CallField{terms.key_header}.is(call.key_header)) return "the outlet no longer takes its key";
-  return context_.now() >= key_expiry(call, terms) ? "half of its key's lifetime has passed" : "";
+  return context_.now() >= resend_deadline(call) ? "half of its key's lifetime has passed" : "";
 }
 
 void Calls::send(const Call& call, CallOutlet& outlet) {
@@ -163,50 +221,83 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
     on_attempt(id, std::exchange(open_.at(id).flight, nullptr)->attempt);
     pump(lease_->load());
   };
-  outlet.send(std::move(*request), {lease_, key_expiry(call, outlet.terms())},
-              [flight = open.flight](Attempt attempt) {
-                flight->attempt = std::move(attempt);
-                if (const auto on_end = std::exchange(flight->on_end, nullptr)) on_end();
-              });
+  outlet.send(std::move(*request), {lease_, resend_deadline(call)}, [flight = open.flight](Attempt attempt) {
+    flight->attempt = std::move(attempt);
+    if (const auto on_end = std::exchange(flight->on_end, nullptr)) on_end();
+  });
 }
 
 void Calls::on_attempt(CallId id, Attempt attempt) {
   const Call& call = *book_.find(id);
-  const Time now = context_.now();
-  const CallOutlet* outlet = context_.ports.outlets.for_calls(call.outlet);
-  const CallTerms& terms = outlet != nullptr ? outlet->terms() : CallTerms{};
   Open& open = open_.at(id);
   due_.erase({open.due, id});
   open.last = std::move(attempt);
-  Attempt& last = open.last;
-  if (last.delivery != Delivery::unsent) unreached_.erase(call.outlet);
-  if (last.delivery == Delivery::unsent && !last.why.empty() && !call.is_to_vm())
-    unreached_.insert(call.outlet);
-
-  // The service may have applied an earlier attempt, and have turned this one away before it looked at the
-  // key. A VM's inbox gives each attempt the first one's reply.
-  const bool is_first = !call.has_effect || call.is_to_vm() || !(call.maybe_sent || open.maybe_sent);
-  if (last.delivery == Delivery::answered) open.last_status = last.status;
-  if (last.delivery == Delivery::answered &&
-      (is_first || last.status / 100 == 2 || std::ranges::count(terms.final_statuses, last.status) > 0)) {
-    if (last.response.empty()) {
-      const std::string why = fmt::format(
-          "the service answered with the status {}, but its response is over the limit", last.status);
-      if (call.has_effect) return doubt(call, why, CallError::too_large);
-      last.response = error_response(CallError::too_large, why);
-    }
-    open.state = Open::State::answered;
-    for (const Caller& caller : call.callers) deliver(call, caller, last.status, last.response);
-    if (call.callers.empty()) store_answer(call);
-    return;
+  const Attempt& last = open.last;
+  if (last.status != 0 && !is_success(open.last_status)) open.last_status = last.status;
+  if (!call.is_to_vm()) {
+    const bool found_none = last.delivery == Delivery::unsent && !last.why.empty();
+    found_none ? void(unreached_.insert(call.outlet)) : void(unreached_.erase(call.outlet));
+    routes_[call.outlet].reached_at =
+        found_none || last.delivery == Delivery::unknown ? kLongAgo : context_.now();
   }
+  const std::optional<Effect> effect =
+      last.delivery == Delivery::answered ? effect_of(call, last.status) : std::nullopt;
+  effect ? answer(call, *effect) : try_again(call);
+}
 
+std::optional<Effect> Calls::effect_of(const Call& call, uint32_t status) const {
+  // A VM's inbox gives each attempt the first one's reply, which is its program's own.
+  if (!call.has_effect || call.is_to_vm()) return is_refusal(status) ? Effect::none : Effect::ran;
+  const CallTerms& terms = terms_of(call.outlet);
+  // The service may have applied an earlier attempt, and have turned this one away before it looked at the
+  // key.
+  const bool is_first = !call.maybe_sent && !open_.at(call.id).maybe_sent;
+  if (is_first && (is_refusal(status) || std::ranges::count(terms.no_effect_statuses, status) > 0))
+    return Effect::none;
+  // A proxy writes a 5xx whatever the service behind it has done.
+  if (is_success(status) || (is_first && status < 500) ||
+      std::ranges::count(terms.final_statuses, status) > 0)
+    return Effect::ran;
+  return std::nullopt;
+}
+
+void Calls::answer(const Call& call, Effect effect) {
+  Open& open = open_.at(call.id);
+  Attempt& last = open.last;
+  Route& route = routes_[call.outlet];
+  route.ended_at = context_.now();
+  if (call.has_effect) {
+    route.pause = {};
+    route.trial.reset();
+  }
+  open.effect = effect;
+  if (last.response.empty()) {
+    const std::string why = fmt::format(
+        "the service answered with the status {}, but its response is over the limit", last.status);
+    if (call.has_effect) return doubt(call, why, CallError::too_large);
+    last.response = error_response(CallError::too_large, why);
+  }
+  open.state = Open::State::answered;
+  for (const Caller& caller : call.callers) deliver(call, caller, last.status, last.response);
+  if (call.callers.empty()) store_answer(call);
+}
+
+void Calls::try_again(const Call& call) {
+  const CallId id = call.id;
+  const Time now = context_.now();
+  Open& open = open_.at(id);
+  Attempt& last = open.last;
   last.response = {};
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
-  if (call.has_effect && open.maybe_sent && call.key_header.empty() && !call.is_to_vm())
-    return schedule(id, now);
   if (!has_left && last.why.empty()) return schedule(id, now);
+  if (call.has_effect && call.key_header.empty() && !call.is_to_vm()) {
+    if (open.maybe_sent) {
+      pause_after_failure(call, last);
+      return schedule(id, now);
+    }
+    give_up_claim(call);
+  }
   if (now - trouble_noted_at_ >= kReminder) {
     trouble_noted_at_ = now;
     hooks_.note(EventKind::stream_failed, fmt::format("{}: {}", call.outlet, what_happened(call)));
@@ -217,8 +308,16 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
   const Duration spread = Duration(context_.ports.clock.random() % (open.wait / 4).count());
   Time due = now + std::max(open.wait, last.retry_after) + spread;
   if (call.has_effect && clock_.is_set() && may_have_arrived(call))
-    due = std::min(due, key_expiry(call, terms));
+    due = std::min(due, resend_deadline(call));
   schedule(id, due);
+}
+
+// Without keys each 5xx leaves a call in doubt, and an outage must not do that to all of them.
+void Calls::pause_after_failure(const Call& call, const Attempt& attempt) {
+  Route& route = routes_[call.outlet];
+  if (route.pause > 0s ? route.trial != call.id : attempt.delivery != Delivery::answered) return;
+  route.pause = std::clamp(std::max(2 * route.pause, attempt.retry_after), timing::kRetry, kLongestResend);
+  route.pause_ends = context_.now() + route.pause;
 }
 
 void Calls::store_answers() {
@@ -227,63 +326,6 @@ void Calls::store_answers() {
     if (open.state == Open::State::answered && book_.has_room_for_response(open.last.response.size()))
       store_answer(*book_.find(id));
   }
-}
-
-void Calls::hand_over() {
-  if (std::exchange(handed_over_, true)) return;
-  store_answers();
-  leave_flights();
-  for (const auto& [id, open] : open_) {
-    Call call = *book_.find(id);
-    if (!is_mine(call) && !open.report_came) continue;
-    const bool is_out = open.state == Open::State::flying || open.state == Open::State::answered;
-    call.report_follows = is_out && !call.is_to_vm();  // The heir can ask a VM itself.
-    if (is_mine(call) && !is_out && !open.maybe_sent && !call.maybe_sent) call.senders.pop_back();
-    book_.put(std::move(call));
-  }
-  if (journal_.changed()) hooks_.cut();
-}
-
-void Calls::leave_flights() {
-  lease_->store(kLongAgo);
-  for (auto& [id, open] : open_) {
-    const Call& call = *book_.find(id);
-    std::shared_ptr<Flight> flight = std::exchange(open.flight, nullptr);
-    if (flight) flight->on_end = nullptr;
-    if (!call.has_effect || call.senders.empty() || call.is_to_vm()) continue;
-    if (open.state == Open::State::answered) flight = std::make_shared<Flight>(Flight{open.last});
-    // A hand-over says this in its last checkpoint.
-    if (!flight && !handed_over_ && is_mine(call) && !open.maybe_sent)
-      flight = std::make_shared<Flight>(Flight{{Delivery::unsent}});
-    if (flight)
-      context_.left_calls.add(record_.name, {record_.id, id, call.senders.back().generation, open.maybe_sent},
-                              flight);
-  }
-}
-
-bool Calls::on(const CallReport& report) {
-  if (handed_over_) return false;
-  const bool has_ended = report.attempt.delivery != Delivery::pending;
-  const Call* known = book_.find(report.call);
-  if (known == nullptr || known->senders.empty() || known->senders.back().generation != report.sender ||
-      is_mine(*known))
-    return has_ended;
-  if (known->stage != CallStage::open) {
-    if (has_ended) note_late_report(*known, report);
-    return has_ended;
-  }
-  Open& open = open_.at(report.call);
-  open.reported_at = context_.now();
-  if (!has_ended || std::exchange(open.report_came, true)) return has_ended;
-  open.maybe_sent = report.sent_before;
-  if (report.attempt.delivery == Delivery::unsent && !report.sent_before && !known->maybe_sent) {
-    Call call = *known;
-    call.senders.pop_back();
-    call.report_follows = false;
-    book_.put(std::move(call));
-  }
-  on_attempt(report.call, report.attempt);
-  return true;
 }
 
 }  // namespace keel

@@ -4,14 +4,16 @@
 // its sender, and passes to a later VM of that name only if no attempt can have arrived.
 #include "protocol/calls/calls.h"
 #include "protocol/calls/service_reply.h"
-#include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
 
+// This host's record may be of a VM that was deleted long ago, and a call to that one would end in doubt.
 bool Calls::bind(Call& call) const {
   const VmRecord* known = call.callee_id ? nullptr : context_.directory.find(call.callee);
-  if (known != nullptr && !known->goal.deleted) call.callee_id = known->id;
+  if (known != nullptr && !known->goal.deleted &&
+      (!call.has_effect || (has_connection(call) && routes_.at(call.outlet).callee == known->id)))
+    call.callee_id = known->id;
   return static_cast<bool>(call.callee_id);
 }
 
@@ -24,8 +26,14 @@ void Calls::step_to_vm(Call call) {
     const Result<Numbering> found = answer.and_then(decode_numbering);
     if (!found && found.error().code != Errc::not_found)
       return wait_for_callee(id, Delivery::unsent, found.error());
+    if (found) note_callee(book_.find(id)->outlet, found->vm);
     follow_name(*book_.find(id), found ? found->vm : VmId{});
   });
+}
+
+void Calls::note_callee(const std::string& outlet, VmId callee) {
+  routes_[outlet].reached_at = context_.now();
+  routes_[outlet].callee = callee;
 }
 
 void Calls::commit_binding(Call call) {
@@ -65,6 +73,7 @@ void Calls::submit(const Call& call) {
 }
 
 void Calls::on_reply(const Call& call, ServiceReply reply) {
+  note_callee(call.outlet, call.callee_id);
   switch (reply.kind) {
     case ServiceReply::Kind::response:
       return on_attempt(call.id, {.delivery = Delivery::answered,
@@ -73,6 +82,7 @@ void Calls::on_reply(const Call& call, ServiceReply reply) {
     case ServiceReply::Kind::not_run:
       return end_with(call, CallError::not_sent, "needs a restart before it can take calls");
     case ServiceReply::Kind::too_large:
+      open_.at(call.id).effect = Effect::ran;
       return end_with(call, CallError::too_large, "answered, but its response is over the limit");
     case ServiceReply::Kind::no_response:
     case ServiceReply::Kind::malformed:
@@ -131,10 +141,9 @@ void Calls::follow_name(Call call, VmId present) {
 void Calls::end_with(const Call& call, CallError error, std::string_view what_callee_did) {
   const std::string why = fmt::format("the VM {} {}", call.callee, what_callee_did);
   if (call.has_effect && error != CallError::not_sent) return doubt(call, why, error);
-  const Bytes response = error_response(error, why);
-  on_attempt(call.id, {.delivery = Delivery::answered,
-                       .status = static_cast<uint32_t>(http_guest::status_of(response.view())),
-                       .response = response});
+  Call unsent = call;
+  unsent.effect = Effect::none;
+  end_unsent(std::move(unsent), error, why);
 }
 
 // A deposed holder knows nothing of its successor's calls.

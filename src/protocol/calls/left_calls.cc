@@ -7,6 +7,12 @@ namespace {
 
 constexpr Duration kLongestWait = 500ms;
 constexpr Duration kBetweenLooks = 1s;
+// Reports share a connection with heartbeats, so few bytes of each VM's may be on their way.
+constexpr size_t kLargeResponse = 1 * KiB;
+constexpr size_t kBytesOnTheirWay = 256 * KiB;
+constexpr Duration kLongestWaitWhenLarge = 4s;
+
+bool is_large(const Attempt& attempt) { return attempt.response.size() > kLargeResponse; }
 
 }  // namespace
 
@@ -26,17 +32,42 @@ void LeftCalls::tick() {
   for (auto& [name, left] : left_) {
     if (context_.now() >= left.due) send(left);
   }
+  send_large_responses();
   if (!left_.empty() && context_.now() >= next_look_) look_for_holders();
 }
 
 // A report of an attempt that is pending keeps the holder waiting for it.
 void LeftCalls::send(Left& left) {
   const Time now = context_.now();
-  left.report.attempt = left.flight->attempt;
+  left.report.attempt = is_large(left.flight->attempt) ? Attempt{} : left.flight->attempt;
   const bool is_urgent = left.report.attempt.delivery != Delivery::pending;
   left.due = now + (is_urgent ? std::min(now - left.since, kLongestWait) : kLongestWait);
-  if (const VmRecord* record = context_.directory.find(left.vm_name))
-    context_.send(record->holder, left.report);
+  send_to_holder(left.vm_name, left.report);
+}
+
+void LeftCalls::send_large_responses() {
+  std::map<VmId, size_t> on_their_way;
+  for (const auto& [name, left] : left_) {
+    if (left.whole_wait > 0s) on_their_way[left.report.vm] += left.flight->attempt.response.size();
+  }
+  for (auto& [name, left] : left_) {
+    const Attempt& attempt = left.flight->attempt;
+    if (!is_large(attempt) || context_.now() < left.whole_due) continue;
+    if (left.whole_wait == 0s) {
+      size_t& bytes = on_their_way[left.report.vm];
+      if (bytes >= kBytesOnTheirWay) continue;
+      bytes += attempt.response.size();
+    }
+    left.whole_wait = std::clamp(2 * left.whole_wait, kLongestWait, kLongestWaitWhenLarge);
+    left.whole_due = context_.now() + left.whole_wait;
+    CallReport whole = left.report;
+    whole.attempt = attempt;
+    send_to_holder(left.vm_name, whole);
+  }
+}
+
+void LeftCalls::send_to_holder(const std::string& vm_name, const CallReport& report) {
+  if (const VmRecord* record = context_.directory.find(vm_name)) context_.send(record->holder, report);
 }
 
 // Nobody tells a host of a VM in which it has no part any more.

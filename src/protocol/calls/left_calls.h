@@ -36,9 +36,14 @@ class LeftCalls {
     std::shared_ptr<Flight> flight;
     Time since;  // It was added, or its attempt ended.
     Time due = kLongAgo;
+    // Of a large response, which goes only when its turn has come.
+    Time whole_due = kLongAgo;
+    Duration whole_wait{};  // 0 until then.
   };
 
   void send(Left& left);
+  void send_large_responses();
+  void send_to_holder(const std::string& vm_name, const CallReport& report);
   void look_for_holders();
 
   Context& context_;

@@ -2,6 +2,7 @@
 
 #include "base/protobuf.h"
 #include "protocol/calls/call_text.h"
+#include "protocol/calls/service_reply.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/senders.h"
 
@@ -12,6 +13,13 @@ struct EndedCalls {
 };
 KEEL_FIELDS(EndedCalls, (1, numbers));
 
+struct CalleesWord {
+  CallAtCallee call = CallAtCallee::untold;
+};
+KEEL_VALUES(CallAtCallee, CallAtCallee::untold, (0, untold), (1, unheard_of), (2, open), (3, ran),
+            (4, closed));
+KEEL_FIELDS(CalleesWord, (400, call));
+
 namespace {
 
 constexpr int kNumberBits = 40;  // For each generation.
@@ -21,6 +29,16 @@ static_assert(kCallsPerLane <= limits::kAwaitedNumbers);
 static_assert(limits::kCallBody + 3 * limits::kCallHead <= limits::kWholeMessage);
 
 std::string client_prefix(VmId caller) { return fmt::format("{}{}-", senders::kVm, to_hex(caller.value)); }
+
+CallAtCallee at_callee(const Fate& fate) {
+  if (fate.state == Fate::State::not_run) return CallAtCallee::unheard_of;
+  if (fate.state == Fate::State::queued || fate.state == Fate::State::taken) return CallAtCallee::open;
+  if (!fate.reply) return CallAtCallee::closed;
+  const ServiceReply reply = read_service_reply(*fate.reply, false);
+  const bool ran = reply.kind == ServiceReply::Kind::too_large ||
+                   (reply.kind == ServiceReply::Kind::response && !is_refusal(reply.status));
+  return ran ? CallAtCallee::ran : CallAtCallee::closed;
+}
 
 }  // namespace
 
@@ -85,6 +103,24 @@ std::string encode_ended(std::vector<uint64_t> numbers) {
 
 std::vector<uint64_t> decode_ended(std::string answer) {
   return protobuf::decode<EndedCalls>(Bytes(std::move(answer))).value_or(EndedCalls{}).numbers;
+}
+
+Submission copys_question(const Call& call) {
+  return {.vm = call.callee,
+          .client = client_prefix(call.original_id) + std::to_string(call.lane),
+          .number = inbox_number(call.id),
+          .owner = std::string(senders::kVm) + call.original,
+          .is_question = true};
+}
+
+bool is_copys_question(const Submission& submission) {
+  return submission.is_question && submission.number != 0 && senders::is_vm(submission.owner);
+}
+
+std::string encode_at_callee(const Fate& fate) { return protobuf::encode(CalleesWord{at_callee(fate)}); }
+
+CallAtCallee decode_at_callee(std::string answer) {
+  return protobuf::decode<CalleesWord>(Bytes(std::move(answer))).value_or(CalleesWord{}).call;
 }
 
 void read_present_id(Directory& directory, const std::string& name, Callback<VmId> done) {

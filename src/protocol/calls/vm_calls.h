@@ -35,6 +35,13 @@ bool is_client_of(VmId caller, std::string_view client);
 std::string encode_ended(std::vector<uint64_t> numbers);
 std::vector<uint64_t> decode_ended(std::string answer);
 
+// A copy's question about a call of its original, whose answer says whether that can run or has.
+enum class CallAtCallee : uint8_t { untold, unheard_of, open, ran, closed };
+Submission copys_question(const Call& call);
+bool is_copys_question(const Submission& submission);
+std::string encode_at_callee(const Fate& fate);
+CallAtCallee decode_at_callee(std::string answer);  // A host of 0.5.0 leaves it untold.
+
 // From the lease store, since an earlier VM of the name may not know that it has been deleted. 0 for none.
 void read_present_id(Directory& directory, const std::string& name, Callback<VmId> done);
 

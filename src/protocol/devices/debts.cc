@@ -325,10 +325,6 @@ bool Debts::is_listed(uint64_t id, bool consumed) const {
   return !consumed && repeats_.latest_of(id) > std::max(account_.base, account_.acknowledged);
 }
 
-void Debts::call_decided(uint64_t id, SwapVerdict verdict) {
-  if (std::ranges::binary_search(list_.entries(), id, {}, &Debt::id)) list_.decide(id, verdict);
-}
-
 void Debts::acknowledge(uint64_t through) {
   read_.drop_through(through);
   acknowledge_owed(through);

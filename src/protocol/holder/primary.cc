@@ -76,7 +76,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
                 .cut = [this] { cut({}); },
                 .halt = [this](std::string reason) { halt(std::move(reason)); }}),
       calls_(std::make_unique<Calls>(
-          context, group.record(), journal_, debts_,
+          context, group.record(), journal_, inbox_.tables().pages(), debts_,
           Calls::Hooks{
               .deliver = [this](CallAnswer answer) { offer(std::move(answer)); },
               .cut = [this] { cut({}); },
@@ -134,6 +134,7 @@ void Primary::count_leased_time() {
 
 void Primary::cut(Bytes changes, Haste haste) {
   ties::add(journal_, activity_.take_ties());
+  calls_->record();
   std::string of_console = console_->take_changes();
   Bytes of_devices = inbox_.tables().take_changes(group_.log().last().number + 1);
   if (!of_console.empty()) of_devices = Bytes(std::move(of_console.append(of_devices.view())));
@@ -204,6 +205,7 @@ void Primary::submit(Submission submission, Callback<std::string> done,
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
+  if (is_copys_question(submission)) return answer_caller(submission, std::move(done));
   // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.
   if (context_.level() < kSeventhLevel) submission.awaits.reset();
   // A holder of 0.5.0 would take a kept binding for a part of the reply.

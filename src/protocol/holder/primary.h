@@ -192,6 +192,7 @@ class Primary {
   // primary_calls.cc
   void ask_calling_vms();
   void ask_calling_vm(const Awaited::Session& session, const std::vector<uint64_t>& numbers);
+  void answer_caller(const Submission& question, Callback<std::string> done);
   void answer_callee(const Submission& question, Callback<std::string> done);
 
   // primary_tables.cc

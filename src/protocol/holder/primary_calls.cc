@@ -41,6 +41,10 @@ void Primary::answer_callee(const Submission& question, Callback<std::string> do
                     const Result<>&) { done(ended); });
 }
 
+void Primary::answer_caller(const Submission& question, Callback<std::string> done) {
+  trace(question, [done = std::move(done)](const Result<Fate>& fate) { done(fate.map(encode_at_callee)); });
+}
+
 void Primary::ask_calling_vms() {
   for (const auto& [session, list] : inbox_.waiting_clients().questions_for_vms(context_.now()))
     ask_calling_vm(session, list.numbers);

@@ -20,6 +20,11 @@ std::vector<PendingOutput> Primary::pending_outputs() const {
                    .open_swaps = open,
                    .awaited = debts_.has_open_swaps_at(outlet) && streams_.held_up(outlet)});
   }
+  for (const auto& [outlet, calls] : calls_->pending())
+    all.push_back({.outlet = outlet,
+                   .open_calls = calls.open,
+                   .calls_in_doubt = calls.in_doubt,
+                   .awaited = calls.awaited});
   return all;
 }
 
@@ -47,7 +52,6 @@ bool Primary::has_collected_debts() {
   if (!debts_.awaits_collection()) return true;
   if (machine_ || !replicated() || !knows_owing()) return false;
   debts_.collect(*owing_, untaken_, in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging));
-  calls_->debts_collected();
   cut({});
   return true;
 }

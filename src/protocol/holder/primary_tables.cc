@@ -1,4 +1,5 @@
 // How a primary reads the pages of its inbox's tables, and when it first puts names and replies there.
+#include "protocol/calls/calls.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/holder/primary.h"
 
@@ -41,6 +42,7 @@ void Primary::drive_tables() {
   if (all_get_a_turn) pages.begin_round();
   // A hand-over waits for the log to come to rest.
   if (!handing_over_) tables.keep_up();
+  calls_->read_pages();
   if (all_get_a_turn && !lobby_.empty()) lobby_.attempt_all();
   if (all_get_a_turn && !tables_reading_) pages.trim(local_.applied());
   read_tables();

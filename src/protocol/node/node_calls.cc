@@ -33,6 +33,37 @@ void check_lost(LeaseStore& leases, std::vector<HostId> hosts, const Callback<>&
   });
 }
 
+// No host of a copy has sent its original's calls, but the original may have, or may yet.
+void check_with_callee(Context& context, const Call& call, const Callback<>& done) {
+  const auto answered = [&context, call, done](Result<std::string> answer) {
+    if (!answer && answer.error().code == Errc::not_found) return done({});
+    switch (answer ? decode_at_callee(std::move(*answer)) : CallAtCallee::untold) {
+      case CallAtCallee::untold:
+        return done(
+            fail(Errc::conflict, reason::kMayStillSend,
+                 "the VM {} has not said whether it has this call. It needs a primary of this release",
+                 call.callee));
+      case CallAtCallee::open:
+        return done(fail(Errc::conflict, reason::kMayStillSend,
+                         "the VM {0} has this call, and may still run it: see `keel vm requests {0}`",
+                         call.callee));
+      case CallAtCallee::ran:
+        return done(fail(Errc::conflict, reason::kWasAnswered, "call {} was sent: the VM {} has answered it",
+                         to_string(call.id), call.callee));
+      case CallAtCallee::closed:
+        return done({});
+      case CallAtCallee::unheard_of:
+        return read_present_id(context.directory, call.original, [call, done](const Result<VmId>& present) {
+          if (!present) return done(pass_on(present));
+          if (*present != call.original_id) return done({});
+          done(fail(Errc::conflict, reason::kMayStillSend, "its original, {}, may still send this call",
+                    call.original));
+        });
+    }
+  };
+  context.submit(copys_question(call), answered, nullptr);
+}
+
 }  // namespace
 
 void Node::list_calls(const std::string& name, Callback<CallList> done) {
@@ -44,16 +75,17 @@ void Node::resolve_call(const std::string& name, CallId id, Resolution resolutio
   const Primary* asked = parts_->primary(name);
   if (asked == nullptr || !asked->leased()) return done(no_primary());
   const Generation generation = asked->generation();
-  std::vector<HostId> hosts;
-  if (resolution == Resolution::not_sent) {
-    for (const CallSender& sender : asked->calls().senders_of(id)) hosts.push_back(sender.host);
-  }
   const auto resolve = [=, this](const Result<>& allowed) {
     if (!allowed) return done(allowed);
     Primary* primary = parts_->primary(name);
     if (primary == nullptr || primary->generation() != generation) return done(no_primary());
     primary->resolve_call(id, resolution, done);
   };
+  const Call* call = asked->calls().in_doubt(id);
+  if (call == nullptr || resolution == Resolution::sent) return resolve({});
+  if (call->original_id) return check_with_callee(parts_->context, *call, resolve);
+  std::vector<HostId> hosts;
+  for (const CallSender& sender : call->senders) hosts.push_back(sender.host);
   survey(hosts, name, kSurveyWait, [=, this](const std::map<HostId, HostReport>& reports) mutable {
     std::erase_if(hosts, [&](const HostId& host) {
       return reports.contains(host) && has_ceased(reports.at(host), name, generation);

@@ -21,6 +21,7 @@ class Clock {
   virtual ~Clock() = default;
 
   virtual Time now() = 0;
+  virtual Duration slept() { return {}; }  // For which the machine was suspended, and `now` stood still.
   virtual uint64_t random() = 0;
   // For a wait shorter than a tick. There is one alarm, and it is not set again until it has rung.
   virtual void set_alarm(Duration delay, std::function<void()> ring) = 0;

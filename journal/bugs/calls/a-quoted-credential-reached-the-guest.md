@@ -1,0 +1,13 @@
+# A quoted credential reached the guest
+
+Found by a tester (a model), with `a-gzipped-response-gives-the-guest-the-credential`, `quoted-credential-reaches-the-guest`, `api-key-given-as-text-reaches-the-guest`.
+
+**How it showed.** A receiver's error quoted the outlet's token, and the program read it.
+
+**Cause.** Only the last word of `Authorization` or of a file was hidden, and only in the bytes as they came.
+
+**Fix.** Every configured header is hidden, whole and word by word, and an outlet with credentials asks for `identity`. Headers such as `Accept` are left out, since hiding `application/json` would spoil every response.
+
+**Cost.** Responses are not compressed. An account's name in a configured header is hidden too, unless the header is declared `public`.
+
+**Tests.** `test_no_part_of_a_configured_header_reaches_the_program`.

@@ -1,0 +1,208 @@
+// What a request gets if an earlier call has its key, and for how long calls and their keys are kept.
+#include "protocol/calls/calls.h"
+
+namespace keel {
+namespace {
+
+// The rest of the room for responses is enough for all the calls that a program can have open.
+constexpr size_t kMostBytesRead = Table::kBytesForCallResponses / 20;
+
+std::string fate_of(const Call& call) {
+  if (call.stage != CallStage::answered)
+    return fmt::format("is {}, as call {}", call.stage == CallStage::open ? "open" : "in doubt",
+                       to_string(call.id));
+  if (call.status != 0) return fmt::format("got the status {}", call.status);
+  return call.effect == Effect::none ? "was not sent" : "was sent, as an operator has found";
+}
+
+std::string key_reused(const Call& first, std::string_view difference) {
+  return fmt::format("the first call with this key had {}, and it {}. Give each call a key of its own",
+                     difference, fate_of(first));
+}
+
+}  // namespace
+
+std::string Calls::already_made(const Call& first) {
+  return first.status == 0
+             ? "an operator has found that the call with this key was sent"
+             : fmt::format("the call with this key got the status {}, and its response is not kept",
+                           first.status);
+}
+
+std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
+  return difference(first.print, first.digest == call.digest, request, terms_of(call.outlet));
+}
+
+void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCall news) {
+  const std::string difference = difference_from(first, call, request);
+  const bool is_over = first.stage == CallStage::answered && first.callers.empty();
+  // A client may close its connection after the status, so a refusal is given to one retry at most.
+  const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || first.replayed);
+  if (!difference.empty()) {
+    const bool is_free = was_refused ? !debts_.is_listed(first.debt, true)
+                                     : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
+    if (!is_free) return refuse(news, CallError::key_reused, key_reused(first, difference));
+  } else if (!was_refused &&
+             !(is_over && first.debt == 0 && book_.response(first.id).empty() && fetch(call, first))) {
+    return join(std::move(first), news);
+  }
+  if (const std::string why = why_no_room(call); !why.empty())
+    return call.effect == Effect::ran ? join(std::move(first), news) : refuse(news, CallError::not_sent, why);
+  if (difference.empty()) {  // It takes the first one's place, on the owed list too.
+    call.debt = first.debt;
+    call.key_in_pages = first.key_in_pages;
+    call.callers.front().replaces = first.ticket;
+    book_.erase(first.id);
+  } else {
+    first.key_is_programs = false;
+    file_answered(std::move(first));
+  }
+  note_request(call, news.serial);
+  add(std::move(call), std::move(news.request), true);
+}
+
+// A service with keys gives a resend the response that Keel has dropped, while it surely knows the key.
+bool Calls::fetch(Call& call, const Call& first) const {
+  if (call.key_header.empty() || first.status == 0 || !clock_.is_set() ||
+      first.clock_series != clock_.series())
+    return false;
+  Call resend = call;
+  resend.effect = Effect::ran;
+  resend.status = first.status;
+  resend.maybe_sent = true;
+  resend.first_allowed = first.first_allowed;
+  resend.clock_series = first.clock_series;
+  resend.key_expiry = first.key_expiry;
+  if (context_.now() >= resend_deadline(resend)) return false;
+  call = std::move(resend);
+  return true;
+}
+
+void Calls::join(Call first, const GuestCall& repeat) {
+  note_request(first, repeat.serial);
+  const CallId id = first.id;
+  const uint64_t debt = first.debt;
+  if (first.stage == CallStage::in_doubt)
+    return refuse(repeat.ticket, debt, CallError::in_doubt,
+                  fmt::format("call {} is in doubt: {}", to_string(id), first.why));
+  const bool is_stored = first.stage == CallStage::answered;
+  if (is_stored && book_.response(id).empty() && first.paged_bytes == 0) {
+    refuse(repeat.ticket, debt, CallError::already_made, already_made(first));
+    return book_.put(std::move(first));
+  }
+
+  const bool has_answer = is_stored || open_.at(id).state == Open::State::answered;
+  Caller caller{repeat.ticket, first.ticket};
+  std::optional<Caller> gone;
+  // Or a program that goes on retrying one stuck call would use up its room for all the others.
+  if (first.unattended && !has_answer && !first.callers.empty()) {
+    gone = first.callers.back();
+    first.callers.pop_back();
+    caller.replaces = gone->replaces;
+  }
+  first.callers.push_back(caller);
+  first.ticket = repeat.ticket;
+  first.unattended = first.consumed = false;
+  first.replayed = has_answer;
+  book_.put(std::move(first));
+  if (is_stored) {
+    deliver_stored(*book_.find(id), caller);
+  } else if (has_answer) {
+    deliver(*book_.find(id), caller, open_.at(id).last.status, open_.at(id).last.response);
+  }
+  // Only now, since a ticket is one call's at a time.
+  if (gone) refuse(gone->ticket, debt, CallError::duplicate, "a later request waits for this call");
+}
+
+void Calls::deliver_stored(const Call& call, const Caller& caller) {
+  if (call.paged_bytes > 0) return void(awaiting_pages_.emplace_back(call.id, caller));
+  deliver(call, caller, call.status, Bytes(std::string(book_.response(call.id))));
+}
+
+void Calls::read_pages() {
+  if (handed_over_ || journal_.state().import.open) return;
+  cache_.attempt([this] { pages_->keep_up(book_); });
+  for (; !awaiting_pages_.empty(); awaiting_pages_.pop_front()) {
+    const Call& call = *book_.find(awaiting_pages_.front().first);
+    Bytes response;
+    if (!cache_.attempt([&] { response = Bytes(pages_->response(call.id)); })) break;
+    // Only an import can bring that.
+    if (response.empty()) response = error_response(CallError::already_made, already_made(call));
+    deliver(call, awaiting_pages_.front().second, call.status, response);
+  }
+  if (std::erase_if(unchecked_, std::bind_front(&Calls::check_key, this)) > 0) pump(lease_->load());
+}
+
+// False until the pages are there that say whether an earlier call had this one's key.
+bool Calls::check_key(CallId id) {
+  if (!open_.contains(id)) return true;
+  Call call = *book_.find(id);
+  std::optional<Call> first;
+  if (!cache_.attempt([&] { first = pages_->with_key(call.outlet, call.key); })) return false;
+  if (!first) return true;
+  const std::string difference =
+      difference_from(*first, call, parse_call(book_.request(id)).value_or(CallRequest{}));
+  if (!difference.empty()) {
+    call.effect = Effect::none;
+    end_unsent(std::move(call), CallError::key_reused, key_reused(*first, difference));
+  } else if (fetch(call, *first)) {
+    call.key_in_pages = true;
+    book_.put(std::move(call));
+  } else {
+    call.effect = Effect::ran;
+    call.status = first->status;
+    call.key_is_programs = false;  // The table has it.
+    end_unsent(std::move(call), CallError::already_made, already_made(*first));
+  }
+  return true;
+}
+
+bool Calls::is_owed(const Call& call) const {
+  return call.has_effect && call.debt != 0 &&
+         (book_.has_refusal_for(call.debt) || debts_.is_listed(call.debt, call.consumed));
+}
+
+void Calls::file_answered(Call call, std::optional<std::string> response) {
+  if (call.callers.empty() && !is_owed(call)) {
+    if (!call.key_is_programs || call.effect == Effect::none) return book_.erase(call.id);
+    if (call.key_expiry == 0s) call.key_expiry = pages_->expiry_from_now(call);
+    call.ticket = call.debt = call.paged_bytes = 0;
+    call.unattended = false;
+    call.consumed = true;
+    call.settled = book_.last_settled() + 1;
+  }
+  book_.put(std::move(call), "", std::move(response));
+  trim();
+}
+
+void Calls::trim() {
+  // A host may learn of the level later than the VM's last primary did.
+  const auto& tables = journal_.state().tables;
+  if (context_.level() < kEighthLevel && tables.lower_bound(Table::Name::call_keys) == tables.end())
+    return book_.trim();
+  book_.trim(CallBook::Overflow{
+      [this](const Call& call) { return pages_->add_key(call); },
+      [this](CallId id, std::string_view response) { return pages_->add_response(id, response); }});
+}
+
+// A kernel says that outcomes are consumed only when all threads rest, which a busy program's never do. Its
+// own list still has those that settle here, whose callers had stayed for their responses.
+void Calls::settle_what_was_read() {
+  while (book_.owed().size() > limits::kOwedCalls / 2 || book_.paged_bytes() > kMostBytesRead) {
+    const Call* oldest = book_.oldest_attended();
+    if (oldest == nullptr) return;
+    Call call = *oldest;
+    call.consumed = true;
+    file_answered(std::move(call));
+  }
+}
+
+void Calls::follow_debts() {
+  if (std::exchange(debts_edition_, debts_.edition()) == debts_.edition()) return;
+  std::vector<CallId> paid;
+  std::ranges::copy_if(book_.owed(), std::back_inserter(paid),
+                       [this](CallId id) { return !is_owed(*book_.find(id)); });
+  for (const CallId id : paid) file_answered(*book_.find(id));
+}
+
+}  // namespace keel

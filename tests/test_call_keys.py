@@ -1,0 +1,99 @@
+"""What a program's retry gets, by what became of the first call with its key."""
+
+import uuid
+
+import pytest
+
+import test_http_outlets as outlets
+from harness import wait_for
+from https_receiver import BREAK, Gate, reconfigure, response
+from test_http_outlets import Relay
+from test_owed_swaps import acknowledge, owed
+from test_restart import keel
+
+c, program, receiver, relay = outlets.c, outlets.program, outlets.receiver, outlets.relay
+
+
+def test_a_5xx_without_keys_is_in_doubt_and_its_retry_is_not_sent(relay):
+    place = relay.place(response(502, b"the worker has died"))
+    assert [relay.call(place, key="k").verdict for _ in range(2)] == [(504, "in-doubt")] * 2
+    assert [(call["state"], call["status"]) for call in relay.calls()] == [("in_doubt", 502)]
+    assert (len(place.arrivals), relay.call(relay.place()).status) == (1, 201)
+
+
+def test_a_5xx_with_keys_is_sent_again_under_the_same_uuid(relay):
+    place = relay.place(response(502), response(504), outlet="keyed")
+    assert relay.call(place).verdict == (201,)
+    [key] = {seen.headers["Idempotency-Key"] for seen in place.arrivals}
+    assert (len(place.arrivals), str(uuid.UUID(key)), uuid.UUID(key).version) == (3, key, 4)
+
+
+def test_an_outlet_declares_statuses_without_effect_and_headers_that_vary(c, receiver, program):
+    reconfigure(c, receiver.table("declared", 'no_effect_statuses = [503]\nvarying_headers = ["X-Seal"]'))
+    relay = Relay(c, program, "--outlet", "declared", receiver=receiver)
+    place = relay.place(response(503), outlet="declared")
+    got = [relay.call(place, headers={"Idempotency-Key": "k", "X-Seal": str(n)}).verdict for n in range(3)]
+    assert (got, len(place.arrivals)) == ([(503,), (201,), (201,)], 2)
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_a_retry_after_a_refusal_is_sent_though_a_thread_computes(relay):
+    place = relay.place(response(429), response(429))
+    assert [relay.call(place, key="k", computes=True).status for _ in range(4)] == [429, 429, 201, 201]
+    assert len(place.arrivals) == 3
+    corrected = relay.place(response(400))
+    assert [relay.call(corrected, body=body, key="j").status for body in ("py", "pay")] == [400, 201]
+
+
+def test_another_request_with_a_used_key_is_refused_and_erases_nothing(relay):
+    place, other = relay.place(response(201, b"first")), relay.place()
+    headers = {"Idempotency-Key": "k", "Account": "1"}
+    assert relay.call(place, headers=headers).status == 201
+    for where, body, more, named in ((other, "pay", {}, "path"), (place, "pay more", {}, "body"),
+                                     (place, "pay", {"Account": "2"}, "Account"),
+                                     (place, "pay", {"Value-Date": "Monday"}, "Value-Date")):
+        got = relay.call(where, body=body, headers=headers | more)
+        assert got.verdict == (422, "key-reused") and named in got.body and "201" in got.body
+    varying = dict.fromkeys(["Date", "Traceparent", "X-Request-Id", "X-JWS-Signature", "X-Retry"], "new")
+    assert relay.call(place, headers=headers | varying | {"Authorization": "never sent"}).body == "first"
+    assert (len(place.arrivals), other.arrivals) == (1, [])
+
+
+def crash(c, relay):
+    before = c.vm(relay.name)["program"]["restarts"]
+    relay.put(b'{"exit": 3}')
+    c.wait_for_vm(relay.name, lambda vm: vm["program"]["restarts"] > before and vm["state"] == "running")
+
+
+def outcomes(c, relay):
+    return [debt["outcome"] for debt in owed(c, relay.name)["swaps"]]
+
+
+@pytest.mark.parametrize("status", [201, 303])
+def test_a_key_outlasts_its_program_and_its_acknowledgement(c, relay, status):
+    relay.restart("--restart", "always", "--reconciles")
+    place = relay.place(response(status, b"first"))
+    relay.call_and_leave(place, key="k")
+    for _ in range(2):
+        crash(c, relay)
+        assert relay.call(place, key="k").body == "first"
+    acknowledge(c, relay.name)
+    assert (relay.call(place, key="k").body, len(place.arrivals)) == ("first", 1)
+
+
+def test_the_owed_list_follows_a_call_that_is_repeated_or_resolved(c, relay):
+    relay.restart("--restart", "always", "--reconciles")
+    gates = [Gate(), Gate(response(402)), Gate(BREAK), Gate(BREAK)]
+    places = [relay.place(gate) for gate in gates]
+    for _ in range(2):
+        for number, place in enumerate(places):
+            relay.call_and_leave(place, key=f"k{number}")
+        crash(c, relay)
+        assert outcomes(c, relay) == ["open"] * 4
+    for gate in gates:
+        gate.open()
+    wait_for(lambda: outcomes(c, relay) == ["made", "answered", "in_doubt", "in_doubt"], "the outcomes")
+    for call, finding in zip(relay.calls(), ("sent", "not-sent"), strict=True):
+        wait_for(lambda: keel(c, "vm", "calls", relay.name, "--resolve", call["id"], "--as", finding
+                              ).returncode == 0, "the call to be resolved")
+    assert outcomes(c, relay) == ["made", "answered", "made", "refused"]

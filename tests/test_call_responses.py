@@ -1,0 +1,117 @@
+"""What a program gets of a receiver's response, and what an operator may then say of the call."""
+
+import gzip
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import test_http_outlets as outlets
+import test_vm_outlets as vm_outlets
+from harness import wait_for
+from https_receiver import Cut, Receiver, make_certificate, reconfigure, response
+from test_http_outlets import MIB, Relay
+from test_restart import REFUSED, keel
+
+c, program, receiver, relay = outlets.c, outlets.program, outlets.receiver, outlets.relay
+callee_program, pair = vm_outlets.callee_program, vm_outlets.pair
+
+
+def resolve_as_not_sent(c, vm):
+    [call] = c.keel("vm", "calls", vm)["calls"]
+    return keel(c, "vm", "calls", vm, "--resolve", call["id"], "--as", "not-sent")
+
+
+def test_a_body_without_a_length_ends_only_with_close_notify(c, relay):
+    whole = b"HTTP/1.0 200 OK\r\n\r\namount=125000"
+    keyed = relay.place(Cut(whole[:-3]), whole, outlet="keyed")
+    assert (relay.call(keyed).body, len(keyed.arrivals)) == ("amount=125000", 2)
+    assert relay.call(relay.place(Cut(whole[:-3]))).verdict == (504, "in-doubt")
+    assert "the status 200" in resolve_as_not_sent(c, relay.name).stderr
+
+
+def test_a_redirect_leads_back_through_the_outlet_or_names_its_service(relay, receiver):
+    origin = f"https://{receiver.ip}:{receiver.server_address[1]}"
+
+    def location(given):
+        return relay.call(relay.place(response(303, b"", f"location: {given}"))).headers["Location"][0]
+
+    for inside in ("/v1/receipts/1?a=b", origin + "/v1/receipts/1?a=b", "receipts/1?a=b"):
+        assert location(inside).startswith("http://127.0.0.1:")
+        assert location(inside).endswith("/swaps/plain/receipts/1?a=b")
+    for outside in ("/v10/receipts", "/swaps/keyed/x"):
+        assert location(outside) == origin + outside
+    assert location("https://bank.example/v1/approve") == "https://bank.example/v1/approve"
+
+
+def test_no_part_of_a_configured_header_reaches_the_program(c, receiver, program):
+    table = receiver.table("quoting").split("headers =")[0]
+    reconfigure(c, table + """headers.Authorization = 'Token token="secret-one", account="secret-two"'
+                              headers.X-Api-Key = "secret-three=="
+                              headers.Accept = "application/json"
+                              headers.X-Tenant = { public = "harbourline" }\n""")
+
+    def quote(request):
+        text = b"secret-one secret-two secret-three application/json harbourline"
+        if "gzip" in request.headers["Accept-Encoding"]:
+            return response(403, gzip.compress(text), "Content-Encoding: gzip")
+        return response(403, text)
+
+    relay = Relay(c, program, "--outlet", "quoting", receiver=receiver)
+    got = relay.call(relay.place(quote, outlet="quoting"))
+    assert got.body == "********** ********** ************ application/json harbourline"
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_a_waiting_call_is_refused_when_its_outlet_changes_its_kind(c, receiver, program):
+    before = receiver.table("moving").replace("service.pem", "other.pem")
+    (receiver.folder / "other.pem").write_bytes((c.directory / "ca.pem").read_bytes())
+    reconfigure(c, before)
+    relay = Relay(c, program, "--outlet", "moving", receiver=receiver)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(relay.call, "/moving/pay")
+        try:
+            wait_for(relay.calls, "the call to wait")
+            for config in c.directory.glob("servers/*/keeld.toml"):
+                config.write_text(config.read_text().replace(before, ""))
+            reconfigure(c, '[outlets.moving]\nkind = "vm"\nvm = "books"\n')
+            assert waiting.result(60).verdict == (503, "not-sent")
+        finally:
+            keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_a_call_that_another_vm_has_answered_was_sent(c, pair):
+    assert pair.call(f"/?size={MIB + 1}").verdict == (502, "too-large")
+    assert resolve_as_not_sent(c, pair.caller.name).returncode == REFUSED
+
+
+def test_a_copy_asks_the_callee_about_its_originals_call(c, pair, tmp_path):
+    pair.call_and_leave("held")
+    c.keel("vm", "export", pair.caller.name, tmp_path / "export")
+    c.keel("vm", "delete", pair.caller.name, accept_loss=True)
+    pair.caller.name += "-copy"
+    keel(c, "vm", "import", pair.caller.name, tmp_path / "export")
+    assert "may still run it" in resolve_as_not_sent(c, pair.caller.name).stderr
+
+
+def test_a_call_waits_while_its_certificate_is_revoked(c, program, tmp_path):
+    (tmp_path / "index").touch()
+    (tmp_path / "ca.cnf").write_text("[ca]\ndefault_ca=d\n[d]\ndatabase=index\ndefault_md=sha256\n"
+                                     "default_crl_days=9\ncertificate=client.pem\nprivate_key=client.key\n")
+    with Receiver(c, tmp_path) as strict, ThreadPoolExecutor() as pool:
+        make_certificate(tmp_path, "client", strict.ip)
+        for step in (["-revoke", "client.pem"], ["-gencrl", "-out", "crl.pem"]):
+            subprocess.run(["openssl", "ca", "-config", "ca.cnf", *step], cwd=tmp_path, check=True)
+        for name in ("client.pem", "crl.pem"):
+            strict.tls.load_verify_locations(tmp_path / name)
+        strict.tls.verify_mode = ssl.CERT_REQUIRED
+        strict.tls.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        reconfigure(c, strict.table("revoking", f'certificate = "{tmp_path}/client.pem"\n'
+                                                f'key = "{tmp_path}/client.key"'))
+        relay = Relay(c, program, "--outlet", "revoking", receiver=strict)
+        waiting = pool.submit(relay.call, relay.place(outlet="revoking"))
+        try:
+            wait_for(lambda: any("revoked" in call["why"] for call in relay.calls()), "the refusal")
+        finally:
+            strict.tls.verify_flags &= ~ssl.VERIFY_CRL_CHECK_LEAF
+        assert waiting.result().status == 201
+        keel(c, "vm", "delete", relay.name, "--accept-loss")
