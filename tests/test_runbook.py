@@ -167,6 +167,20 @@ def test_a_rolling_upgrade(site):
     assert undisturbed(site.cluster, teller)
 
 
+def test_renewing_certificates_keeps_the_hosts_own_settings(site):
+    files = [site.folder / "etc" / host / "keeld.toml" for host in HOSTS]
+    for file in files:
+        file.write_text(file.read_text() + '\n[outlets.ledger]\nkind = "vm"\nvm = "ledger"\n')
+    before = [file.read_text() for file in files]
+    site.follow("Renewing certificates")
+    assert [file.read_text() for file in files] == before
+
+    edit = SECTIONS["Replacing a lease store member"][1].replace("restart_hosts", "")
+    site.shell(f"old=127.0.8.13:2379 new=127.0.8.14:2379\n{edit}")
+    after = [file.read_text() for file in files]
+    assert after != before and after == [text.replace("127.0.8.13:", "127.0.8.14:") for text in before]
+
+
 def test_renewing_certificates_and_replacing_the_authority(site):
     cluster = site.cluster
     addresses = [server["address"] for server in cluster.servers.values()] + ["127.0.8.11:2379"]
@@ -208,7 +222,8 @@ def test_replacing_a_lease_store_member(site):
     description.write_text(description.read_text().replace("127.0.8.13", "127.0.8.14"))
     with Teller(site.cluster, "teller") as teller:
         site.follow("Replacing a lease store member")
-        site.follow("Replacing a lease store member", 1)
+        addresses = "old=127.0.8.13:2379 new=127.0.8.14:2379\n"
+        site.shell(addresses + SECTIONS["Replacing a lease store member"][1])
         assert len(site.shell("etcd_at lease3 member list").splitlines()) == 3
         site.destroy("lease1")  # Now there is no majority without the new one.
         site.shell("until etcd_at lease3 endpoint health; do sleep 0.2; done")
@@ -581,6 +596,19 @@ def test_a_recovery_that_is_behind_the_bank_halts_and_is_restored_from_an_export
     assert cluster.send("teller-2", "count") == "settled 1 refused 0"
     assert [entry["number"] for entry in cluster.audit() if entry["kind"] == "applied"] == [1, 2]
     assert json.loads((site.folder / "backup/vm.json").read_text())["id"] != cluster.vm("teller-2")["id"]
+
+
+def test_restoring_a_vm_that_is_held_for_calls(site):
+    for host in HOSTS:
+        with open(site.folder / "etc" / host / "keeld.toml", "a") as settings:
+            settings.write('\n[outlets.ledger]\nkind = "vm"\nvm = "ledger"\n')
+        site.signal(signal.SIGHUP, host)
+        wait_for(lambda: "read again" in (site.folder / f"units/keel@{host}.log").read_text(), host)
+    site.follow("Restoring a VM from an export")
+    site.cluster.keel("vm", "delete", "teller")
+    assert "--calls" in site.follow("Restoring a VM from an export", 1)
+    site.shell("swaps=\n" + SECTIONS["Restoring a VM from an export"][2])
+    assert site.cluster.send("teller-2", "count") == "settled 0 refused 0"
 
 
 def test_no_block_of_the_runbook_is_left_out():
