@@ -1,0 +1,102 @@
+"""Known issues with repairs, rebuilds and sites that are declared lost."""
+
+import os
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+
+from harness import wait_for
+from open_bugs import open_bug
+from test_old_lease_store import rebuild
+from test_open_disks import MEMBERS, destroy_log, next_count
+from test_sites import outside
+from test_versions import attempt
+
+pytestmark = pytest.mark.network_faults
+
+
+def await_repair(cluster, without, via, timeout=30):
+    def is_repaired(vm):
+        members = {replica["host"] for replica in vm["replicas"] if replica["member"]}
+        return vm["protected"] and members.isdisjoint(without)
+    cluster.wait_for_vm("counter", is_repaired, via, timeout)
+
+
+def declare_s3_lost(cluster):
+    wait_for(lambda: attempt(cluster, "site", "lost", "s3", "--accept-loss"), "s3 to be declared lost", 60)
+    await_repair(cluster, without=["h3", "h6"], via=outside(cluster, "s3"))
+
+
+@open_bug("a rebuild gives a vote to a replica whose log is lost, and none to a sound one", race=True)
+@pytest.mark.no_stand_ins
+def test_a_vm_with_two_sound_replicas_resumes_after_a_rebuild(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, lease_members=1)
+    cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
+    confirmed = int(cluster.send("counter", "count"))
+    backups = [cluster.server(host)["pid"] for host in ("h2", "h3")]
+    time.sleep(1)  # For all three logs to become equal.
+    for pid in backups:  # Their power goes a moment sooner, so h1 logs a checkpoint more.
+        os.kill(pid, signal.SIGSTOP)
+    with suppress(TimeoutError):
+        cluster.send("counter", "count", via=["h1"], patience=0.2, timeout=0)
+    cluster.dev("kill", *MEMBERS)
+    cluster.dev("kill", "lease-store", wipe=True)
+    destroy_log(cluster, "h1")
+    cluster.dev("restart", "lease-store")
+    cluster.dev("heal")
+    time.sleep(2)  # For h1 to read its log.
+    rebuild(cluster)
+    assert next_count(cluster) in (confirmed + 1, confirmed + 2)
+
+
+@open_bug("a daemon that exits because it was declared lost first undoes `site lost`", race=True)
+def test_a_site_stays_lost_when_its_daemons_hear_of_that_and_exit(start_cluster):
+    cluster = start_cluster(hosts=6, sites=3)
+    cluster.create_vm("counter", guest="counter")
+    cluster.dev("partition", "s3")
+    declare_s3_lost(cluster)
+    try:
+        cluster.dev("heal")
+        wait_for(lambda: all(cluster.server(host)["state"] != "up" for host in ("h3", "h6")), "s3 to exit")
+        time.sleep(2)  # For the others to read what they last wrote.
+        assert [site["lost"] for site in cluster.keel("site", "list")["list"]] == [False, False, True]
+    finally:
+        cluster.dev("kill", "s3")
+
+
+@open_bug("a repair alternates between two hosts that the primary cannot reach", race=True)
+@pytest.mark.no_stand_ins
+def test_a_repair_finds_the_one_free_host_that_the_primary_reaches(start_cluster):
+    cluster = start_cluster(hosts=6, repair_after=1)
+    controller = wait_for(lambda: cluster.events(kind="controller_elected"), "a controller")[-1]["host"]
+    first, second, _reachable, primary, backup = [host for host in cluster.hosts if host != controller]
+    cluster.create_vm("counter", guest="counter", hosts=[primary, controller, backup])
+    cluster.dev("partition", primary, from_=[first, second])
+    cluster.dev("kill", backup)
+    await_repair(cluster, without=[backup], via=[controller], timeout=25)  # Each host is tried for 5 s.
+
+
+@open_bug("a rebuild forgets `site lost`, and gives a good replica's seat to a dead host", race=True)
+def test_a_rebuild_keeps_the_replicas_that_replaced_a_lost_sites(start_cluster):
+    cluster = start_cluster(hosts=6, sites=3)
+    cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
+    snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
+    cluster.dev("kill", "h3", "h6")
+    declare_s3_lost(cluster)
+    cluster.dev("heal", cluster.dev("kill", "lease-store", restore=snapshot, by_etcd=True)["fault"])
+    wait_for(lambda: attempt(cluster, "lease-store", "rebuild", "--lost", "h3,h6"), "a rebuild")
+    time.sleep(3)  # For the primary to read its new record.
+    cluster.send("counter", "count")
+    await_repair(cluster, without=["h3", "h6"], via=outside(cluster, "s3"), timeout=15)
+
+
+@open_bug("`ok-to-stop` does not count a host that is joining", race=True)
+@pytest.mark.no_stand_ins
+def test_it_is_not_ok_to_stop_two_of_the_hosts_that_a_vm_is_moving_to(cluster):
+    cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
+    cluster.dev("slow-net", "h4", mbit_s=2)
+    cluster.keel("vm", "move", "counter", to="h4", no_wait=True)
+    goal = cluster.wait_for_vm("counter", lambda vm: "h4" in (vm["goal"]["hosts"] or []))["goal"]
+    assert not attempt(cluster, "host", "ok-to-stop", min(goal["hosts"]), "h4")
