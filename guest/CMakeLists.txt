@@ -14,7 +14,7 @@ target_link_options(keel_kernel_core PUBLIC -static-pie -Wl,--gc-sections -Wl,--
 add_executable(keel-kernel)
 add_executable(keel-service-kernel ${services} ${KEEL_VOLUME_SOURCES})
 # These run only at a start or for an operator, and the kernel takes each VM's memory for good.
-set(at_start copying.cc growth.cc release_store.cc staging.cc switching.cc)
+set(at_start copying.cc copy_names.cc linking.cc growth.cc release_store.cc staging.cc switching.cc)
 list(TRANSFORM at_start PREPEND ${PROJECT_SOURCE_DIR}/src/files/)
 set_source_files_properties(${at_start} PROPERTIES COMPILE_OPTIONS -Os)
 target_link_libraries(keel-kernel PRIVATE keel_kernel_core)

@@ -88,6 +88,18 @@ def test_a_job_that_paid_and_failed_as_it_started_is_remembered(c, job):  # noqa
     assert "a new `run`" in refusal(c, "apply", failing, yes=True, watch=0)[1] and payments(c) == 3
 
 
+@pytest.mark.parametrize("named", [False, True])
+def test_a_job_that_was_replaced_before_its_start_has_not_run(c, job, tmp_path, named):  # noqa: F811
+    apply(c, job(kind="job"))
+    c.keel("vm", "stop", "job")
+    for token in "wrong-token", "right-token":
+        (tmp_path / "token").write_text(token)
+        file = job("bob", kind="job", secrets={"TOKEN": "token"}, **{"run": "feb"} if named else {})
+        assert "are stopped" in refusal(c, "apply", file, yes=True, watch=0, kill=True)[1]
+    c.keel("vm", "start", "job", no_wait=True)
+    assert c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 2) and apply(c, file) == (2, False)
+
+
 def test_an_unfinished_job_is_pruned_only_with_kill(c, declare, job):  # noqa: F811
     c.keel("apply", job(kind="job", args=[]), watch=0)
     code, message = refusal(c, "apply", declare(), yes=True, watch=0, prune="name=*")

@@ -134,7 +134,7 @@ def test_a_repeat_is_known_after_a_restart_and_after_the_program_has_ended(c, tm
 def test_each_copy_is_whole_and_made_once_while_the_vm_moves_and_fails_over(cluster, tmp_path):
     def put(path, number):
         content = os.urandom(number + (1 << 20))
-        target = f"/v1/vms/vm/archive?path={path}&request={number}"
+        target = f"/v1/vms/vm/archive?path={path}&request={path}{number}"
         response = cluster.call("PUT", target, archive(a=content, z=content), patience=2, timeout=90)
         assert response.status == 200, response.body
 
@@ -186,3 +186,12 @@ def test_a_host_that_has_yet_to_learn_the_level_passes_copies_on(cluster, tmp_pa
         assert response.status == 200, response.body
     assert response.body == b"text"
     cluster.dev("restart", *cluster.lease_members)
+
+
+def test_a_copy_of_as_many_folders_as_the_limit_allows_can_be_made_again(c, tmp_path):
+    create(c, "vm", tmp_path, memory=128, disk=1024)
+    for version in "old", "new":
+        tar = archive(**{f"{account}/limit": version.encode() for account in range(9990)})
+        assert c.call("PUT", f"/v1/vms/vm/archive?path=/data&request={version}", tar, patience=120,
+                      timeout=120).status == 200
+        assert {c.send("vm", f"read /data/{account}/limit") for account in (0, 5000, 9989)} == {version}

@@ -1,6 +1,7 @@
 """Container images, as buildah, skopeo and umoci write them."""
 
 import gzip
+import hashlib
 import json
 import shutil
 import subprocess
@@ -398,3 +399,21 @@ def test_apply_rolls_out_an_image_and_then_finds_no_change(cluster, service, tmp
     for keys, words in (({"user": "nobody"}, "no entry for nobody"), ({"root": "."}, "root")):
         with pytest.raises(CommandFailed, match=words):
             apply(service[0], **keys)
+
+
+def test_an_index_may_list_what_is_no_image(layout):
+    index = json.loads((layout / "index.json").read_text())
+    digest = hashlib.sha256(b"<a/>").hexdigest()
+    (layout / "blobs/sha256" / digest).write_bytes(b"<a/>")
+    index["manifests"].append({"mediaType": "application/xml", "digest": f"sha256:{digest}", "size": 4})
+    (layout / "index.json").write_text(json.dumps(index))
+    assert report("--image", layout)["argument"][0] == "/opt/bin/report"
+
+
+def test_home_stays_with_the_user_that_the_operator_chose(steady_cluster, layout):
+    c = steady_cluster
+    c.keel("vm", "create", "vm", image=layout, user="daemon", no_wait=True)
+    c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
+    c.keel("vm", "restart", "vm", image=layout, no_wait=True)
+    variables = c.vm("vm")["program"]["env"]
+    assert (variables["HOME"], variables["KEEL_USER"]) == ("/usr/sbin", "1:1,4")

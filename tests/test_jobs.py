@@ -171,3 +171,10 @@ def test_a_declaration_ends_the_doubt_that_a_failed_restart_leaves(c, kind):
     state, paid = ("exited", 1) if kind == "job" else ("running", 2)
     vm = c.wait_for_vm(kind, lambda now: (now["state"], now["swaps_issued"]) == (state, paid))
     assert not vm["in_doubt"] and IN_DOUBT not in vm["reason"]
+
+
+def test_vm_set_says_what_it_did_before_it_failed(c):
+    create(c, "vm", "--", "swap=bonus")
+    failed = keel(c, "vm", "set", "vm", "--kind", "job", "--prefer-site", "nowhere")
+    assert (failed.returncode, c.vm("vm")["program"]["kind"]) == (1, "job")
+    assert "has its new declarations" in failed.stderr

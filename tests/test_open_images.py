@@ -7,7 +7,6 @@ import subprocess
 import tarfile
 
 from harness import BUILD
-from open_bugs import open_bug
 
 
 def tar_of(files):
@@ -30,7 +29,6 @@ def image_of(layer, program):
     return tar_of({"layer.tar": layer, name: config, "manifest.json": manifest})
 
 
-@open_bug("a layer that is cut inside its last file is accepted, and the file is filled with zeros")
 def test_a_layer_that_is_cut_inside_its_last_file_is_refused(tmp_path):
     text = b"amount=125000"
     layer = tar_of({"counter": (BUILD / "guests/counter").read_bytes(), "limit": text})

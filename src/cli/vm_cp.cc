@@ -58,7 +58,8 @@ Result<HttpCall> call_to_copy(const std::string& from, const VmPath& to) {
     return fail(Errc::invalid, "cannot read {}: {}", from, std::generic_category().message(errno));
   const std::string name = "&name=" + url_escape(files::name_to_copy(from));
   if (S_ISDIR(status.st_mode))
-    return files::pack_folder(from, files::kLargestCopyArchive).map(call_with(to.target("archive") + name));
+    return files::pack_folder(from, files::kLargestCopyArchive, {}, files::Times::in_seconds)
+        .map(call_with(to.target("archive") + name));
   return read_file(from, limits::kCopyBytes)
       .map(call_with(fmt::format("{}{}&mode={:o}&modified={}", to.target("file"), name,
                                  status.st_mode & ACCESSPERMS, std::max<time_t>(status.st_mtime, 0))));
@@ -131,7 +132,7 @@ void add_vm_cp_command(Cli& cli, CLI::App& vm) {
   command.add_option("TO", options->to, "VM:PATH, a local path, or - for standard output")->required();
   command
       .add_option("--request", options->request,
-                  "A copy in is not made again if it is repeated with the same")
+                  "A name for a copy in. The VM makes only one copy under each")
       ->type_name("ID");
 }
 

@@ -1,5 +1,5 @@
 # The guest's kernel builds these too, for itself.
-set(volume bitmaps.cc copying.cc entries.cc growth.cc inodes.cc listing.cc names.cc release_store.cc staging.cc switching.cc transactions.cc)
+set(volume bitmaps.cc copying.cc copy_names.cc linking.cc entries.cc growth.cc inodes.cc listing.cc names.cc release_store.cc staging.cc switching.cc transactions.cc)
 list(TRANSFORM volume PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 set(KEEL_VOLUME_SOURCES ${volume} PARENT_SCOPE)
 

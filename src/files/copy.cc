@@ -4,6 +4,7 @@
 #include <climits>
 #include <ranges>
 
+#include "base/hash.h"
 #include "files/tar.h"
 #include "files/volume.h"
 #include "protocol/limits.h"
@@ -135,6 +136,7 @@ void Copy::add_with_parents(CopyEntry entry) {
   if (known == by_path_.end() || !S_ISDIR(entry.mode) || !S_ISDIR(items_[known->second].entry.mode))
     return add(std::move(entry));
   items_[known->second].entry.mode = S_IFDIR | (entry.mode & kKeptPermissions);
+  items_[known->second].entry.modified = entry.modified;
 }
 
 Result<Copy> Copy::of_file(const Bytes& content, uint32_t permissions, int64_t modified) try {
@@ -160,6 +162,8 @@ Result<Copy> Copy::from_tar(const Bytes& tar, const std::string& top) try {
     leave_top(entry.path);
     if (S_ISREG(entry.mode) && !entry.target.empty()) leave_top(entry.target);
     const bool has_content = entry.size > 0;
+    if (prefix.empty() && copy.items_.front().entry.modified == 0)
+      copy.items_.front().entry.modified = entry.modified;
     copy.add_with_parents(std::move(entry));
     const void* data = nullptr;
     size_t size = 0;
@@ -204,7 +208,22 @@ size_t Copy::files() const {
 
 bool Copy::is_folder() const { return S_ISDIR(items_.front().entry.mode); }
 
-std::vector<Bytes> Copy::to_pieces(CopyBegin begin) const {
+uint64_t Copy::hash_of_contents() const {
+  std::map<std::string_view, uint64_t> hashes;
+  for (const Item& item : items_) {
+    const CopyEntry& entry = item.entry;
+    XXH3_state_t state{};
+    XXH3_64bits_reset_withSeed(&state, hash64(entry.target, entry.mode & S_IFMT));
+    each_part(item, [&](std::string_view part) { XXH3_64bits_update(&state, part.data(), part.size()); });
+    const bool is_hard_link = S_ISREG(entry.mode) && !entry.target.empty();
+    hashes[entry.path] = is_hard_link ? hashes.at(entry.target) : XXH3_64bits_digest(&state);
+  }
+  uint64_t all = 0;
+  for (const auto& [path, hash] : hashes) all = hash64(path, hash64(encode(hash), all));
+  return all;
+}
+
+std::vector<Bytes> Copy::to_pieces(CopyBegin begin, CopyName name) const {
   std::vector<CopyStep> steps;
   for (const auto& [entry, content] : items_) {
     steps.emplace_back(entry);
@@ -224,7 +243,7 @@ std::vector<Bytes> Copy::to_pieces(CopyBegin begin) const {
   PieceWriter out([&](std::string_view piece) { pieces.emplace_back(std::string(piece)); });
   out.add(begin);
   for (const CopyStep& step : steps) out.add(step);
-  out.add(CopyEnd{});
+  out.add(CopyEnd{}, encode(name));
   out.flush();
   return pieces;
 }
@@ -280,6 +299,13 @@ Result<> check_verdict(const CopyVerdict& verdict) {
       return fail(Errc::conflict, reason::kNoRoom, "the VM has too little free memory for the copy");
     case EPERM:
       return fail(Errc::invalid, "the name /{} is Keel's", kHiddenName);
+    case EALREADY:
+      return fail(Errc::conflict, reason::kOtherCopy,
+                  "nothing was copied, because an earlier copy with this `request` had other files or "
+                  "another target");
+    case E2BIG:
+      return fail(Errc::conflict, reason::kNoRoom,
+                  "the copy would change too many of the VM's folders in one step. Copy it in parts");
     case EFBIG:
       return tl::unexpected(too_large());
     default:

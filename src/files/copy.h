@@ -29,8 +29,9 @@ class Copy {
   uint64_t bytes() const { return bytes_; }
   size_t files() const;  // With links.
   bool is_folder() const;
+  uint64_t hash_of_contents() const;  // Whatever the order, the modes, the times and the holes.
 
-  std::vector<Bytes> to_pieces(CopyBegin begin) const;
+  std::vector<Bytes> to_pieces(CopyBegin begin, CopyName name) const;
   Result<std::string> to_tar(const std::string& top) const;
   std::string to_content() const;  // Of a top that is a file.
 

@@ -34,6 +34,19 @@ struct CopyData {
 
 struct CopyEnd {};
 
+// Follows CopyEnd in its piece, where the kernel of 0.5.0 does not look. That knows a repeat only by its id,
+// which depends on the files' times.
+struct CopyName {
+  uint64_t request = 0;
+  uint64_t contents = 0;  // With the paths, but no modes or times.
+};
+
+// For a VM in which no kernel runs. The answer is a CopyVerdict, or empty if the copy has not been made.
+struct CopyQuestion {
+  uint64_t id = 0;
+  CopyName name;
+};
+
 using CopyStep = std::variant<CopyBegin, CopyEntry, CopyData, CopyEnd, CopyVerdict>;
 
 inline constexpr size_t kMostCopyData = 64 * KiB;
@@ -43,8 +56,8 @@ class PieceWriter {
  public:
   explicit PieceWriter(std::function<void(std::string_view)> send) : send_(std::move(send)) {}
 
-  void add(const CopyStep& step) {
-    const std::string bytes = encode(step);
+  void add(const CopyStep& step, const std::string& trailer = "") {
+    const std::string bytes = encode(step) + trailer;
     if (piece_.size() + bytes.size() > kLargestPiece) flush();
     piece_ += bytes;
   }

@@ -1,4 +1,5 @@
 #include "files/copy.h"
+#include "base/hash.h"
 
 #include "files/copying.h"
 #include "files/test_support.h"
@@ -31,7 +32,9 @@ class CopyTest : public testing::Test {
 
   int copy_in(const Copy& copy, const std::string& path, const std::string& name = "", uint64_t id = 0) {
     std::vector<int> errors;
-    for (const Bytes& piece : copy.to_pieces({.id = id != 0 ? id : ++last_id, .path = path, .name = name})) {
+    const CopyName named{hash64(encode(id != 0 ? id : ++last_id)), copy.hash_of_contents()};
+    for (const Bytes& piece :
+         copy.to_pieces({.id = hash64(encode(named)), .path = path, .name = name}, named)) {
       tidy();
       if (const auto verdict = receiver->take(piece.view())) errors.push_back(verdict->error);
     }
@@ -105,16 +108,18 @@ TEST_F(CopyTest, ACopyThatIsRefusedLeavesNothing) {
   expect_sound(disk);
 }
 
-TEST_F(CopyTest, ARepeatChangesNothingForAsLongAsItIsRemembered) {
+TEST_F(CopyTest, ARepeatChangesNothingHoweverLateItComes) {
   const auto write = [&](const char* text, uint64_t id) {
     ASSERT_EQ(copy_in(Copy::of_file(Bytes(text), 0644, 0).value(), "/file", "", id), 0);
   };
   write("first", 1);
-  for (size_t count = 1; count < kRememberedCopies; ++count) write("later", 0);
+  for (uint64_t id = 2; id < 2 * kRememberedCopies; ++id) write("second", id);
+  write("last", UINT64_MAX);
   write("first", 1);
-  EXPECT_EQ(contents(disk, "/file"), "later");
-  write("later", 0);
-  EXPECT_FALSE(has_copy(*volume, 1));
+  for (uint64_t id = 2; id < 2 * kRememberedCopies; id += 7) write("second", id);
+  EXPECT_EQ(copy_in(Copy::of_file(Bytes("other"), 0644, 0).value(), "/file", "", 1), EALREADY);
+  EXPECT_EQ(contents(disk, "/file"), "last");
+  expect_sound(disk);
 }
 
 TEST(Copy, NoEntryOfAnArchiveOrAGuestLeadsOutOfItsTop) {
@@ -167,7 +172,9 @@ TEST(Copy, AProgramGetsEachCopyOnceAndWholeWhereverItsRunnerDies) {
   const Copy copy = copy_of({{"a", content}, {"z", content}}).value();
   constexpr uint64_t kRounds = 30;
   uint64_t attempt = 0;
-  const auto send = [&](uint64_t id) { vm.machine->deliver_files(copy.to_pieces({++attempt, id, "/in"})); };
+  const auto send = [&](uint64_t id) {
+    vm.machine->deliver_files(copy.to_pieces({++attempt, id, "/in"}, {id, 0}));
+  };
   const auto verdict = [&] {
     return decode<CopyVerdict>(Bytes(vm.replies[kKernelsTicket])).value_or(CopyVerdict{});
   };

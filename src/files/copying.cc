@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "files/copy_names.h"
 #include "protocol/limits.h"
 
 namespace keel::files {
@@ -28,6 +29,24 @@ std::vector<Place> places_in(Volume& volume, Inode folder) {
 
 std::span<char> bytes_of(std::span<uint64_t> numbers) {
   return {reinterpret_cast<char*>(numbers.data()), numbers.size_bytes()};
+}
+
+// To move files changes a block of each of the two folders, and a transaction cannot hold that for thousands
+// of pairs. So a few files are linked instead, and keep their old names until those are tidied away. False if
+// `from` has more than a few, or a folder is concerned.
+bool link_few(Volume& volume, Inode from, Inode to) {
+  constexpr size_t kFew = 3;
+  const std::vector<Place> files = places_in(volume, from);
+  const auto concerns_folder = [&](const Place& file) {
+    const Inode there = volume.find(to, file.name);
+    return volume.is_folder(file.inode) || (there != 0 && volume.is_folder(there));
+  };
+  if (to == kRoot || files.size() > kFew || std::ranges::any_of(files, concerns_folder)) return false;
+  for (const Place& file : files) {
+    if (const Place old = place_in(volume, to, file.name); old.inode != 0) volume.remove(old);
+    volume.link({to, file.name}, file.inode);
+  }
+  return true;
 }
 
 struct Found {
@@ -112,10 +131,12 @@ std::optional<CopyVerdict> CopyReceiver::take(std::string_view piece) {
       if (decoder.left() == 0) return std::nullopt;
       auto step = decoder.next<CopyStep>();
       if (!decoder.ok()) throw Refusal{ENOMEM};  // The caller had room only for its start.
+      if (std::holds_alternative<CopyEnd>(step))
+        name_ = decoder.left() > 0 ? std::optional(decoder.next<CopyName>()) : std::nullopt;
       in_place = std::visit([this](auto& chosen) { return this->take_step(chosen); }, step);
     }
   } catch (const Refusal& refusal) {
-    error = refusal.error;
+    error = refusal.error == EFBIG ? E2BIG : refusal.error;  // The host has checked the limits of a copy.
   } catch (const std::bad_alloc&) {
     error = ENOMEM;
   }
@@ -143,10 +164,16 @@ bool CopyReceiver::take_step(const CopyEntry& entry) {
              .from = volume_.status(place.inode).st_size - kBlockSize};
   }
   volume_.change([&] {
-    if (S_ISREG(entry.mode) && !entry.target.empty()) return volume_.link(place, staged(entry.target).inode);
-    file_ = volume_.make(place, entry.mode, entry.target);
-    if (entry.size > 0) volume_.resize(file_, entry.size);
-    volume_.set(file_, {entry.mode, user_, group_, modified_, modified_});
+    const std::optional folders_time =
+        entry.path.empty() ? std::nullopt : std::optional(volume_.status(place.folder).st_mtim);
+    if (S_ISREG(entry.mode) && !entry.target.empty()) {
+      volume_.link(place, staged(entry.target).inode);
+    } else {
+      file_ = volume_.make(place, entry.mode, entry.target);
+      if (entry.size > 0) volume_.resize(file_, entry.size);
+      volume_.set(file_, {entry.mode, user_, group_, modified_, modified_});
+    }
+    if (folders_time) volume_.set(place.folder, {.modified = folders_time});
   });
   return false;
 }
@@ -161,6 +188,10 @@ bool CopyReceiver::take_step(const CopyData& data) {
 
 // The program has run meanwhile, so the target is looked for again.
 bool CopyReceiver::take_step(CopyEnd) {
+  if (const auto earlier = name_ ? find_copy(volume_, copy_.id, *name_) : std::nullopt) {
+    if (earlier->error != 0) throw Refusal{earlier->error};
+    return true;
+  }
   volume_.change([&] {
     merge(staged(""), find_target());
     remember();
@@ -198,6 +229,7 @@ void CopyReceiver::merge(const Place& from, const Place& to) {
   for (meet(current_, from.inode, to.inode); !common.empty();) {
     const auto [source, target, path] = std::move(common.back());
     common.pop_back();
+    if (link_few(volume_, source, target)) continue;
     volume_.move_all(source, target,
                      [&, &path = path](const std::string& name, Inode in_source, Inode in_target) {
                        meet(path + name, in_source, in_target);
@@ -206,6 +238,7 @@ void CopyReceiver::merge(const Place& from, const Place& to) {
 }
 
 void CopyReceiver::remember() {
+  if (name_) add_copy_name(volume_, *name_);
   const Place place = place_in(volume_, volume_.hidden_folder(), kCopies);
   const Inode file = place.inode != 0 ? place.inode : volume_.make(place, S_IFREG | S_IRWXU);
   uint64_t count = 0;
@@ -223,6 +256,12 @@ bool has_copy(Volume& volume, uint64_t id) {
     if (std::ranges::count(std::span(ids).first(count), id) > 0) return true;
   }
   return false;
+}
+
+std::optional<CopyVerdict> find_copy(Volume& volume, uint64_t id, CopyName name) {
+  if (const auto contents = find_copy_name(volume, name.request))
+    return CopyVerdict{.error = *contents == name.contents ? 0 : EALREADY};
+  return has_copy(volume, id) ? std::optional(CopyVerdict{}) : std::nullopt;
 }
 
 void send_copy(Volume& volume, const std::string& path, PieceWriter& out) {

@@ -1,9 +1,10 @@
-// The guest kernel's side of copy_steps.h. It keeps two things in the volume's hidden folder:
+// The guest kernel's side of copy_steps.h. It keeps these in the volume's hidden folder:
 //
 //   incoming   the copy that is arriving, out of the program's sight
-//   copies     a count, and then a ring with the ids of the latest copies
+//   copies     a count, and then a ring with the ids of the latest copies, for kernels and hosts of 0.5.0
+//   copy-names see copy_names.h
 //
-// One transaction moves the first into place and adds to the second. So the program sees all of a copy or
+// One transaction moves the first into place and adds to the others. So the program sees all of a copy or
 // none, and whichever host or program comes next, the disk says whether it was made.
 #pragma once
 
@@ -56,12 +57,15 @@ class CopyReceiver {
   State state_ = State::untidy;
   std::vector<Leftover> leftovers_;  // Each is in the one before.
   CopyBegin copy_;
-  std::string current_;  // The path that a Refusal would be about.
-  Inode file_ = 0;       // These two are of the last entry.
+  std::optional<CopyName> name_;  // A host of 0.5.0 sends none.
+  std::string current_;           // The path that a Refusal would be about.
+  Inode file_ = 0;                // These two are of the last entry.
   timespec modified_{};
 };
 
 bool has_copy(Volume& volume, uint64_t id);
+// The verdict for a repeat of the copy, or nothing if it has not been made.
+std::optional<CopyVerdict> find_copy(Volume& volume, uint64_t id, CopyName name);
 
 // Gives what is at `path`, and then a verdict. Sockets are left out.
 void send_copy(Volume& volume, const std::string& path, PieceWriter& out);

@@ -68,6 +68,18 @@ void Volume::list(Inode folder, uint64_t from, const std::function<bool(const En
   });
 }
 
+// Room that was never used holds zeros.
+bool Volume::has_gap(Inode folder) {
+  bool found = false;
+  each_entry(folder, 0, [&](const ext2_dir_entry& entry, uint64_t) {
+    const std::string_view bytes(reinterpret_cast<const char*>(&entry), entry.rec_len);
+    found = bytes.find_first_not_of('\0', room_for(entry.inode != 0 ? name_of(entry) : "")) !=
+            std::string_view::npos;
+    return !found;
+  });
+  return found;
+}
+
 void Volume::add_entries(Inode folder, uint64_t from, std::span<const Entry> entries) {
   const auto fill = [&](ext2_dir_entry& entry, uint64_t) {
     if (const Entry& next = entries.front(); entry.inode == 0 && entry.rec_len >= room_for(next.name)) {

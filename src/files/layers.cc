@@ -44,9 +44,14 @@ Result<> Layers::attempt(const std::function<void()>& steps) try {
 }
 
 Result<> Layers::add(std::string tar) {
+  const size_t given = tar.size();
   // `umoci insert` stops after the last file's last byte, and container engines accept that.
   tar.resize((tar.size() + kTarRecord - 1) / kTarRecord * kTarRecord + 2 * kTarRecord);
   return attempt([&] {
+    each_entry(tar, [given](const Archive& source, archive_entry& entry, const std::string&) {
+      if (archive_filter_bytes(source.get(), 0) + data_bytes(&entry) > given)
+        throw Error{Errc::invalid, "the archive is cut short"};
+    });
     clear_way(tar);
     unpacker_.unpack(tar, is_no_marker);
   });

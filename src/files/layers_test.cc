@@ -32,6 +32,13 @@ std::vector<std::string> flatten(const std::vector<std::vector<TarEntry>>& all) 
   return found;
 }
 
+TEST(Layers, OneMayEndWithItsLastByteButNotBefore) {
+  const std::string tar = make_tar({{"limit", "amount=125000"}});
+  const size_t end = tar.rfind("125000") + 6;
+  EXPECT_TRUE(Layers(MiB).add(tar.substr(0, end)));
+  EXPECT_FALSE(Layers(MiB).add(tar.substr(0, end - 1)));
+}
+
 TEST(Layers, AMarkerHidesOnlyWhatIsBelowWhereverItStands) {
   const std::vector<TarEntry> below{
       {"a/old", "1"}, {"a/deep/old", "1"}, {"b/c/d", "1"}, {"e", "1"}, {"f", "1"}};

@@ -13,6 +13,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool set_time(const std::string& path, const CopyEntry& entry) {
+  const std::array<timespec, 2> times{timespec{0, UTIME_OMIT}, timespec{entry.modified, 0}};
+  return ::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0;
+}
+
 bool write_file(const Copy::Item& item, const fs::path& path) {
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return false;
@@ -24,9 +29,8 @@ bool write_file(const Copy::Item& item, const fs::path& path) {
       done += count;
     }
   }
-  const std::array<timespec, 2> times{timespec{0, UTIME_OMIT}, timespec{item.entry.modified, 0}};
   return ::ftruncate(*file, static_cast<off_t>(item.entry.size)) == 0 &&
-         ::fchmod(*file, item.entry.mode & ACCESSPERMS) == 0 && ::futimens(*file, times.data()) == 0;
+         ::fchmod(*file, item.entry.mode & ACCESSPERMS) == 0;
 }
 
 // A rename replaces a link, where to open the path would follow it.
@@ -37,7 +41,7 @@ bool put_in_place(const Copy::Item& item, const std::string& top, const std::str
   const bool made = S_ISLNK(entry.mode)    ? ::symlink(entry.target.c_str(), draft.c_str()) == 0
                     : entry.target.empty() ? write_file(item, draft)
                                            : ::link((top + entry.target).c_str(), draft.c_str()) == 0;
-  if (made && ::rename(draft.c_str(), path.c_str()) == 0) return true;
+  if (made && set_time(draft, entry) && ::rename(draft.c_str(), path.c_str()) == 0) return true;
   const int error = errno;
   ::unlink(draft.c_str());
   errno = error;
@@ -72,7 +76,9 @@ Result<> write_copy(const Copy& copy, const fs::path& target) {
   }
   // Only now, since one may not let its owner write.
   for (const CopyEntry* folder : std::views::reverse(new_folders)) {
-    if (::chmod((top + folder->path).c_str(), folder->mode & ALLPERMS) != 0) return failure(*folder);
+    if (::chmod((top + folder->path).c_str(), folder->mode & ALLPERMS) != 0 ||
+        !set_time(top + folder->path, *folder))
+      return failure(*folder);
   }
   return {};
 }

@@ -34,7 +34,7 @@ struct NewItem {
   std::string same_as;  // An earlier path of which this is a hard link.
 };
 
-// `copy_out` and `has_copy` are for copying.h. Their errands have a path and a copy's id in place of a
+// `copy_out` and `has_copy` are for copying.h. Their errands have a path and a CopyQuestion in place of a
 // parcel. `contents` gives a FileContents.
 enum class Ask : uint8_t { inventory, compare, lay, copy_out, has_copy, contents };
 

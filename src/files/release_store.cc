@@ -303,7 +303,8 @@ void ReleaseStore::collect(const Names& keep) {
       return place.name.starts_with(prefix) &&
              std::ranges::count(keep, place.name.substr(prefix.size())) == 0;
     };
-    if (is_dropped(kListingPrefix) || is_dropped(kShippedPrefix) || place.name == "draft")
+    if (is_dropped(kListingPrefix) || is_dropped(kShippedPrefix) || is_dropped(kLinksPrefix) ||
+        place.name == "draft")
       change([&] { volume_.remove(place); });
   }
   for (uint64_t number = 0; number < kSlotFolders; ++number) {
@@ -332,15 +333,19 @@ Place ReleaseStore::free_slot(const Item& item) {
   return {make_own(slot_folder(key_of(item)), S_IFDIR), hex(key_of(item), 16)};
 }
 
-// An earlier Keel's kernel does not note that a file is opened for writing, but a journal beside it shows it.
 bool ReleaseStore::is_untouched(const Place& place, uint64_t hash) {
+  return volume_.stamp(place.inode) == hash && !has_written_journal(place);
+}
+
+// An earlier Keel's kernel does not note that a file is opened for writing, but a journal beside it shows it.
+bool ReleaseStore::has_written_journal(const Place& place) {
   const auto is_written = [&](std::string_view ending) {
     const std::string name = place.name + std::string(ending);
     const Inode journal = name.size() <= NAME_MAX ? volume_.find(place.folder, name) : 0;
     return journal != 0 && !volume_.stamp(journal) && S_ISREG(volume_.status(journal).st_mode) &&
            volume_.status(journal).st_size > 0;
   };
-  return volume_.stamp(place.inode) == hash && std::ranges::none_of(kJournalEndings, is_written);
+  return std::ranges::any_of(kJournalEndings, is_written);
 }
 
 }  // namespace keel::files

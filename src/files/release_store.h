@@ -3,6 +3,7 @@
 //   state          which release the program sees, and what was under way
 //   listing-NAME   a release's items, in order of path
 //   shipped-NAME   what its root had, at the paths where that listing has been changed for an overwrite
+//   links-NAME     its hard links, at the paths where another release may have others
 //   spent          the keys of the files that the guest has removed, from any release that it ever had, and
 //                  other keys for those that it had changed when they gave way
 //   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
@@ -24,7 +25,7 @@ bool is_named_as_cache(std::string_view path);
 // Whether the file is one of those, so that it is never data.
 bool is_cache(Volume& volume, std::string_view path, Inode file);
 
-// In hexadecimal. Times, owners and hard links are accidents of how a folder was copied, and are left out.
+// In hexadecimal. Times and owners are accidents of how a folder was copied, and are left out.
 std::string id_of(const Listing& listing);
 
 // Likewise, of what the files hold. Modes, folders and Python's caches are such accidents too.
@@ -75,6 +76,12 @@ class ReleaseStore {
   // Undoes those changes in `listing`. False if there were none.
   bool restore_shipped(const std::string& name, Listing& listing);
 
+  // Items with the same `size` are to be names of one file, and those with another are not. They replace what
+  // the release had for their paths.
+  void write_links(const std::string& name, Listing links);
+  // How many of those paths are not like that now, and can be made so.
+  size_t count_wrong_links(const Listing& links);
+
   // The keys of the files that the guest has removed or renamed. Each switch adds those of the release that
   // it leaves. `shown` is that release's listing as it was shipped.
   std::set<uint64_t> spent(const Listing& shown);
@@ -96,6 +103,8 @@ class ReleaseStore {
   bool is_untouched(const Place& place, uint64_t hash);
 
  private:
+  static constexpr std::string_view kLinksPrefix = "links-";
+
   struct Loan {
     std::string release;
     std::string path;
@@ -119,6 +128,14 @@ class ReleaseStore {
   void write_items(const std::string& file_name, const Listing& listing);
   void each_pair(Inode from, Inode to, const VisitPair& visit);
   void collect(const Names& keep);
+  bool has_written_journal(const Place& place);
+
+  // In linking.cc.
+  // `mend` gets the file of which the item is to be a name, or 0 for one of its own, and returns the item's.
+  void each_wrong_link(const Listing& links, const std::function<Inode(const Item&, Inode)>& mend);
+  Listing links_of(const std::string& name);
+  void relink(const std::string& name, const Kept& kept);
+  Inode give_own_file(const Item& item);
 
   // In switching.cc.
   void make_room_for_loans(const std::string& name, const Kept& kept);

@@ -223,7 +223,9 @@ TEST(Release, WhateverTheGuestDoesItsDataStaysAndGoingBackWorks) {
       if (vm.previous && random() % 3 == 0) {
         vm.go_back();
       } else if (const std::string why = vm.give(random_root(random), {random() % 2 == 0}); !why.empty()) {
-        EXPECT_THAT(why, HasSubstr("opened for writing"));
+        EXPECT_THAT(why, testing::AnyOf(HasSubstr("opened for writing"),
+                                        HasSubstr(vm.current.empty() ? "no list of its first files"
+                                                                     : "opened for writing")));
       }
       EXPECT_EQ(data(), before);
     }
@@ -590,6 +592,80 @@ TEST(Release, OnAnEarlierKeelsDiskAJournalShowsTheData) {
   EXPECT_EQ(vm.files()["/written"], "rows");
 }
 
+TEST(Release, AnEarlierKeelsDiskRegainsNoBatchUnlessItIsNamed) {
+  const std::vector<TarEntry> root{{"spool", "", S_IFDIR}, {"spool/jan", "pay"}, {"lib/old", ""}};
+  for (const bool refills : {false, true}) {
+    Vm vm(root, Vm::Maker::earlier_keel);
+    vm.remove("/spool/jan");
+    if (refills) vm.write("/spool/log", "paid");
+    EXPECT_THAT(vm.give(root), HasSubstr("adds /spool/jan."));
+    EXPECT_EQ(vm.give({{"spool/jan", "pay"}, {"lib/new", ""}}, {.overwrite = {"/spool/jan"}}), "");
+    EXPECT_EQ(vm.files()["/spool/jan"], "pay");
+  }
+}
+
+TEST(Release, AnEarlierKeelsDiskKeepsAFolderThatTheGuestHasMoved) {
+  Vm vm({{"inbox", "", S_IFDIR}, {"inbox/2027", "", S_IFDIR}, {"inbox/2027/jan", "pay"}},
+        Vm::Maker::earlier_keel);
+  {
+    Volume volume(vm.disk, Volume::Start::open, [] { return timespec{1, 0}; });
+    volume.change([&] { volume.rename(place_of(volume, "/inbox"), place_of(volume, "/claimed")); });
+  }
+  for (const char* code : {"2", "3"}) ASSERT_EQ(vm.give({{"code", code}}, {.whole = true}), "");
+  EXPECT_EQ(vm.files()["/claimed/2027/jan"], "pay");
+}
+
+TEST(Release, ABatchThatWasAlsoCopiedInDoesNotComeAgain) {
+  for (const bool paid_after_going_back : {false, true}) {
+    Vm vm{{"x", "1"}};
+    vm.write("/batch", "pay");
+    ASSERT_EQ(vm.give({{"x", "2"}, {"batch", "pay"}}), "");
+    if (paid_after_going_back) vm.go_back();
+    vm.remove("/batch");
+    if (!paid_after_going_back) vm.go_back();
+    ASSERT_EQ(vm.give({{"x", "3"}, {"batch", "pay"}}), "");
+    EXPECT_FALSE(vm.files().contains("/batch"));
+  }
+}
+
+TEST(Release, AFileThatWasOnlyOpenedForWritingGoesBack) {
+  Vm vm{{"fee", "1"}};
+  vm.give({{"fee", "100"}});
+  vm.as_guest([](Volume& volume) { volume.set_stamp(place_of(volume, "/fee").inode, std::nullopt); });
+  for (const char* fee : {"1", "100"}) {
+    vm.go_back();
+    EXPECT_EQ(vm.files()["/fee"], fee);
+  }
+}
+
+TEST(Release, EachHasItsOwnHardLinksWhereverACrashComes) {
+  const auto root = [](bool linked) {
+    return std::vector<TarEntry>{{"credits", "head"},
+                                 linked ? TarEntry{"debits", "credits", 0} : TarEntry{"debits", "head"}};
+  };
+  const auto are_linked = [](Blocks& disk) {
+    Volume volume(disk, Volume::Start::open, no_clock);
+    return place_of(volume, "/credits").inode == place_of(volume, "/debits").inode;
+  };
+  for (const bool at_first : {false, true}) {
+    Vm vm(root(at_first), Vm::Maker::now);
+    vm.disk.watch = [&, first = vm.current, files = vm.files()](SparseDisk crashed) {
+      show(crashed, first);
+      ASSERT_EQ(are_linked(crashed), at_first);
+      ASSERT_EQ(files_on(crashed), files);
+    };
+    ASSERT_EQ(vm.give(root(!at_first), {.whole = true}), "");
+    EXPECT_EQ(vm.comparison.changes, 1);
+    for (const bool linked : {!at_first, at_first, !at_first}) {
+      EXPECT_EQ(are_linked(vm.disk), linked);
+      vm.go_back();
+    }
+    ASSERT_EQ(vm.give(root(at_first), {.whole = true}), "");
+    EXPECT_EQ(vm.comparison.changes, 0);
+    expect_sound(vm.disk.disk);
+  }
+}
+
 TEST(Release, EachNewContentIsASecondLater) {
   Vm vm{{"fee", "5"}, {"same", ""}};
   time_t last = vm.status("/fee").st_mtime;
@@ -645,8 +721,9 @@ TEST(Release, OldOnesAreFreed) {
   for (unsigned seed = 0; seed < 10; ++seed) ASSERT_EQ(vm.give({{"x", random_bytes(3 * MiB, seed)}}), "");
 }
 
-TEST(Release, ARootsIdIgnoresOrderAndHardLinks) {
-  EXPECT_EQ(tree_of({{"a", "1"}, {"b", "a", 0}})->id(), tree_of({{"b", "1"}, {"./a", "1"}})->id());
+TEST(Release, ARootsIdIgnoresOrder) {
+  EXPECT_EQ(tree_of({{"a", "1"}, {"b", "1"}})->id(), tree_of({{"b", "1"}, {"./a", "1"}})->id());
+  EXPECT_NE(tree_of({{"a", "1"}, {"b", "a", 0}})->id(), tree_of({{"b", "1"}, {"./a", "1"}})->id());
   EXPECT_NE(tree_of({{"a", "1"}})->id(), tree_of({{"a", "2"}})->id());
   EXPECT_NE(tree_of({{"a", "1"}})->id(), tree_of({{"a", "1", S_IFLNK}})->id());
   EXPECT_EQ((Vm{{"a", "1"}}).current, tree_of({{"a", "1"}})->id());

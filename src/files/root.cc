@@ -28,15 +28,6 @@ void check_program(Volume& volume, const std::string& path) {
   if (start != "\177ELF" && !start.starts_with("#!")) throw Refusal{ENOEXEC};
 }
 
-// The bytes of a file that are not in holes.
-uint64_t data_bytes(archive_entry* entry) {
-  if (archive_entry_sparse_reset(entry) == 0) return archive_entry_size(entry);
-  uint64_t total = 0;
-  for (la_int64_t at = 0, size = 0; archive_entry_sparse_next(entry, &at, &size) == ARCHIVE_OK;)
-    total += size;
-  return total;
-}
-
 // After a `path` record libarchive writes a sparse file's name again, cut to fit the old header, and its
 // reader prefers that. Readers skip a key that they do not know.
 void disable_shortened_name(std::string& header, std::string_view path) {
@@ -73,6 +64,17 @@ std::string pack_sparse_file(const Archive& source, archive_entry* entry, const 
   return std::exchange(tar, {});
 }
 
+// So that a folder gives the same archive however often it is read.
+void keep_only_what_a_vm_does(archive_entry* entry) {
+  archive_entry_unset_atime(entry);
+  archive_entry_unset_ctime(entry);
+  archive_entry_unset_birthtime(entry);
+  archive_entry_sparse_clear(entry);
+  archive_entry_xattr_clear(entry);
+  archive_entry_acl_clear(entry);
+  archive_entry_set_fflags(entry, 0, 0);
+}
+
 }  // namespace
 
 Result<> unpack_root(std::string_view tar, const std::optional<std::string>& program, Blocks& disk,
@@ -102,13 +104,13 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
 }
 
 Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
-                                const std::vector<std::filesystem::path>& left_out) try {
+                                const std::vector<std::filesystem::path>& left_out, Times times) try {
   std::string tar;
   const size_t plain_bytes = std::min(most_bytes, kLargeArchive);
   tar.reserve(plain_bytes);  // Only what is used takes memory, and to grow would copy all of that again.
   std::string sparse_files;  // Those whose holes would make the archive large.
   const Archive source(archive_read_disk_new(), archive_free);
-  const Archive sink = write_gnu_tar(tar);
+  const Archive sink = times == Times::exact ? write_pax_tar(tar) : write_gnu_tar(tar);
   const std::unique_ptr<archive_entry_linkresolver, decltype(&archive_entry_linkresolver_free)> links(
       archive_entry_linkresolver_new(), archive_entry_linkresolver_free);
   archive_entry_linkresolver_set_strategy(links.get(), ARCHIVE_FORMAT_TAR_GNUTAR);
@@ -136,6 +138,7 @@ Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most
       sparse_files += pack_sparse_file(source, entry, piece);
       continue;
     }
+    keep_only_what_a_vm_does(entry);
     proceeds(sink, archive_write_header(sink.get(), entry));
     for (la_ssize_t size = archive_entry_size(entry); size > 0;) {
       size = archive_read_data(source.get(), piece.data(), piece.size());

@@ -50,8 +50,11 @@ class SparseDisk final : public Blocks {
 Result<> unpack_root(std::string_view tar, const std::optional<std::string>& program, Blocks& disk,
                      size_t most_bytes);
 
+enum class Times : uint8_t { exact, in_seconds };
+
 // A tar archive of what is in the folder. Symbolic links are kept, not followed.
 Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
-                                const std::vector<std::filesystem::path>& left_out = {});
+                                const std::vector<std::filesystem::path>& left_out = {},
+                                Times times = Times::exact);
 
 }  // namespace keel::files

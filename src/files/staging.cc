@@ -15,6 +15,15 @@ constexpr size_t kAtOnce = 1 * MiB;
 constexpr size_t kNamedConflicts = 5;
 constexpr const char* kChangedMeanwhile = "the VM's files changed while the root was on its way: try again";
 
+std::string some_of(const std::vector<std::string>& conflicts) {
+  std::string paths;
+  for (size_t i = 0; i < std::min(conflicts.size(), kNamedConflicts); ++i)
+    paths.append(i > 0 ? ", " : "").append(conflicts[i]);
+  if (conflicts.size() > kNamedConflicts)
+    paths += " and " + std::to_string(conflicts.size() - kNamedConflicts) + " more";
+  return paths;
+}
+
 class Staging {
  public:
   Staging(Volume& volume, const Errand& errand, const Parcel& parcel,
@@ -26,14 +35,15 @@ class Staging {
     write_base();
     list_next();
     if (errand.ask == Ask::contents) return;  // The guest's data is no part of those.
+    refuse_what_may_be_spent();
     claim_what_gives_way();
     store_.write_shipped(errand.current, shipped_);
     write_base();
   }
 
-  Inventory inventory() const {
+  Inventory inventory() {
     Inventory inventory{errand_.current};
-    for (const auto& [path, item] : base_) inventory.fingerprints.push_back(item.fingerprint());
+    for (const auto& [path, item] : base_) inventory.fingerprints.push_back(fingerprint_for_sender(item));
     return inventory;
   }
 
@@ -46,6 +56,7 @@ class Staging {
   Comparison compare() {
     Comparison found{.conflicts = conflicts()};
     if (unclear_overwrite_) ++found.changes;  // So that the root is sent, and refused.
+    found.changes += store_.count_wrong_links(next_links());
     std::set<uint64_t> wanted;
     for (const auto& [path, item] : next_) {
       const auto last = base_.find(path);
@@ -85,6 +96,9 @@ class Staging {
       if (needs_slot(item)) fill_slot(item);
       if (given_.contains(path) && has_new_content(item) && was_used(item)) kept_.insert(path);
     }
+    const Listing links = next_links();
+    store_.write_links(errand_.current, present_links(links));
+    store_.write_links(name, links);
     // If this release fails, the old one must find room for its data.
     if (volume_.usage().free_blocks < room / 16) throw Refusal{ENOSPC};
     store_.finish_release(name);
@@ -93,6 +107,39 @@ class Staging {
 
  private:
   Place at(const std::string& path) { return place_of(volume_, path); }
+
+  bool has_other_names(Inode file) {
+    return file != 0 && !volume_.is_folder(file) && volume_.status(file).st_nlink > 1;
+  }
+
+  // A hard link matches none of the sender's items, so that the parcel says whether it is to stay one.
+  uint64_t fingerprint_for_sender(const Item& item) const {
+    return linked_.contains(item.path) ? ~item.fingerprint() : item.fingerprint();
+  }
+
+  // For ReleaseStore::write_links.
+  Listing next_links() {
+    std::set<std::string_view> first_names;
+    for (const auto& [path, given] : given_) first_names.insert(given->same_as);
+    Listing links;
+    for (const auto& [path, given] : given_) {
+      if (!S_ISREG(given->item.mode) || !next_.contains(path)) continue;
+      const std::string& first = given->same_as.empty() ? given->item.path : given->same_as;
+      if (first_names.contains(first) || linked_.contains(path) ||
+          has_other_names(store_.in_slot(next_[path])))
+        (links[path] = next_[path]).size = hash64(first);
+    }
+    return links;
+  }
+
+  Listing present_links(const Listing& at_paths) {
+    Listing links;
+    for (const auto& [path, item] : base_) {
+      if (S_ISREG(item.mode) && (at_paths.contains(path) || linked_.contains(path)))
+        (links[path] = item).size = at(path).inode;
+    }
+    return links;
+  }
 
   // In this order, a stamp always has its item.
   void write_base() {
@@ -129,15 +176,20 @@ class Staging {
     std::optional<Listing> stored = store_.listing(errand_.current);
     base_changed_ = !stored;
     const bool unlisted = !stored;
+    knows_no_past_ = unlisted || (errand_.current.empty() && !errand_.previous);
     if (stored) base_ = std::move(*stored);
     if (store_.restore_shipped(errand_.current, base_)) base_changed_ = true;
     std::set<std::string> present;
+    std::set<std::string> guests_folders;  // It may have moved them, with a root's files inside.
     walk(volume_, [&](const std::string& path, Inode inode, mode_t type) {
+      const bool may_be_moved = guests_folders.contains(parent_of(path));
+      if (S_ISDIR(type) && (may_be_moved || may_have_been_moved(inode))) guests_folders.insert(path);
       const std::optional<uint64_t> stamp = S_ISDIR(type) ? std::nullopt : volume_.stamp(inode);
-      if (stamp == Volume::kNoHash) claim(path, inode);
+      if (stamp == Volume::kNoHash && !may_be_moved) claim(path, inode);
       const auto item = base_.find(path);
       if (item == base_.end() || (item->second.is_folder() && !S_ISDIR(type))) return unlisted;
       present.insert(path);
+      if (S_ISREG(type) && has_other_names(inode)) linked_.insert(path);
       if (stamp) by_hash_[item->second.hash] = path;
       if (!stamp && !S_ISDIR(type) && !is_cache(volume_, path, inode)) kept_.insert(path);
       return true;
@@ -154,7 +206,9 @@ class Staging {
   void list_next() {
     if (parcel_.rest != Rest::goes) next_ = base_;
     const std::set<uint64_t> removed(parcel_.removed.begin(), parcel_.removed.end());
-    std::erase_if(next_, [&](const auto& entry) { return removed.contains(entry.second.fingerprint()); });
+    std::erase_if(next_, [&](const auto& entry) {
+      return removed.contains(entry.second.fingerprint()) || removed.contains(~entry.second.fingerprint());
+    });
     std::map<std::string, std::string> folders;  // Where each of the root's is on the disk.
     for (const NewItem& given : parcel_.items) {
       Item item = given.item;
@@ -195,6 +249,62 @@ class Staging {
       if (refusal.error != ENOENT && refusal.error != ENOTDIR && refusal.error != ELOOP) throw;
     }
     return std::nullopt;
+  }
+
+  // Nothing says which files an unlisted disk began with. One that it lacks is surely new only if nothing has
+  // ever left its folder.
+  void refuse_what_may_be_spent() {
+    if (!knows_no_past_) return;
+    std::map<Inode, bool> suspect;
+    std::vector<std::string> paths;
+    for (const auto& [path, given] : given_) {
+      if (given->item.is_folder() || is_named_as_cache(path) || at(path).inode != 0 || base_.contains(path) ||
+          store_.in_slot(given->item) != 0 || was_used(given->item) ||
+          std::ranges::count(parcel_.overwrite, given->item.path) > 0)
+        continue;
+      std::string above = parent_of(path);
+      while (at(above).inode == 0) above = parent_of(above);
+      const auto [folder, is_new] = suspect.try_emplace(at(above).inode);
+      if (is_new) folder->second = may_have_lost_a_file(above);
+      if (folder->second) paths.push_back(path);
+    }
+    if (paths.empty()) return;
+    throw Rejection{
+        "the root adds " + some_of(paths) +
+        ". The VM's disk has no list of its first files, so that may be a batch which the guest has "
+        "paid and removed. Leave it out of the root, or name it as one to overwrite"};
+  }
+
+  // A file of the guest's own may have filled the gap that another left.
+  bool shows_guests_work(Inode folder) {
+    std::vector<std::pair<Inode, mode_t>> entries;
+    volume_.list(folder, 0, [&](const Entry& entry) {
+      entries.emplace_back(entry.inode, entry.type);
+      return true;
+    });
+    const Inode tmp = at("/tmp").inode;
+    for (const auto& [inode, type] : entries) {
+      if (folder == kRoot && inode == tmp && !volume_.stamp(tmp))
+        break;  // It was made after all of the root.
+      if (!S_ISDIR(type) && !volume_.stamp(inode)) return true;
+    }
+    return volume_.has_gap(folder);
+  }
+
+  // A folder with no stamp and none of the root's files may have taken the place of one that had some.
+  bool may_have_lost_a_file(const std::string& path) {
+    const Inode folder = at(path).inode;
+    return volume_.is_folder(folder) &&
+           ((!path.empty() && !volume_.stamp(folder) && !base_.contains(path)) || shows_guests_work(folder));
+  }
+
+  // A rename takes a folder's stamp off, but so did each entry that was unpacked into it. Its two times are
+  // equal unless a rename was the last thing to happen to it.
+  bool may_have_been_moved(Inode folder) {
+    if (!store_.began_unlisted() || volume_.stamp(folder)) return false;
+    const struct stat status = volume_.status(folder);
+    return status.st_ctim.tv_sec != status.st_mtim.tv_sec ||
+           status.st_ctim.tv_nsec != status.st_mtim.tv_nsec || shows_guests_work(folder);
   }
 
   void claim_what_gives_way() {
@@ -397,6 +507,8 @@ class Staging {
   const Parcel& parcel_;
   Listing base_;  // The current release.
   bool base_changed_ = false;
+  bool knows_no_past_ = false;               // Its listing was made from what the disk had left.
+  std::set<std::string> linked_;             // Its paths whose files have other names.
   std::map<Inode, uint64_t> claimed_;        // Their stamps, yet to be set.
   std::map<uint64_t, std::string> by_hash_;  // A path at which the current release has each content.
   Listing shipped_;                          // See ReleaseStore::write_shipped.
@@ -411,12 +523,7 @@ class Staging {
 }  // namespace
 
 std::string conflict_message(const std::vector<std::string>& conflicts) {
-  std::string paths;
-  for (size_t i = 0; i < std::min(conflicts.size(), kNamedConflicts); ++i)
-    paths.append(i > 0 ? ", " : "").append(conflicts[i]);
-  if (conflicts.size() > kNamedConflicts)
-    paths += " and " + std::to_string(conflicts.size() - kNamedConflicts) + " more";
-  return "the root changes " + paths +
+  return "the root changes " + some_of(conflicts) +
          ", which the guest has opened for writing and may keep data in. Leave that out of the root, or name "
          "it as one to overwrite";
 }

@@ -135,13 +135,21 @@ void ReleaseStore::exchange_files(const std::string& from, const std::string& to
   });
   for (; !folders.empty(); folders.pop_back())
     change_with_reserve([&] { take_folder_away({.path = folders.back(), .mode = S_IFDIR}); });
+  std::vector<Item> new_folders;
   each_pair(listing_file(from), listing_file(to), [&](const Item* last, const Item* item) {
     if (item == nullptr || (last != nullptr && last->fingerprint() == item->fingerprint())) return;
+    if (item->is_folder() && place_of(volume_, item->path).inode == 0) new_folders.push_back(*item);
     change_with_reserve([&] {
       if (last == nullptr || last->hash != item->hash) put_in_place(*item, kept);
       set_attributes(*item);
     });
   });
+  relink(to, kept);
+  // What has come into them has changed their times.
+  for (const Item& folder : new_folders) {
+    if (const Inode inode = place_of(volume_, folder.path).inode; inode != 0)
+      change([&] { volume_.set(inode, {.modified = timespec{folder.seconds, folder.nanoseconds}}); });
+  }
 }
 
 // A rename may need a block, to lengthen a folder.
@@ -202,6 +210,10 @@ void ReleaseStore::take_away(const Item& item, const std::string& release, const
   if (!is_lent(item.path, release)) note_if_spent(item);
   if (place.inode == 0 || volume_.is_folder(place.inode)) return;
   if (next != nullptr && volume_.stamp(place.inode) == next->hash) return;
+  // A file that was only opened for writing holds no data, so it does not keep another release's out.
+  if (next != nullptr && !volume_.stamp(place.inode) && volume_.began_as(place.inode) == item.hash &&
+      in_slot(*next) != 0 && !has_written_journal(place) && has_content_of(item))
+    volume_.set_stamp(place.inode, item.hash);
   if (!is_untouched(place, item.hash)) {
     if (is_cache(volume_, item.path, place.inode)) return volume_.remove(place);
     if (next == nullptr) kept(item.path);
@@ -254,7 +266,12 @@ void ReleaseStore::put_in_place(const Item& item, const Kept& kept) {
   if (const Place place = place_of(volume_, item.path); place.inode != 0) {
     const bool is_folder = volume_.is_folder(place.inode);
     if (item.is_folder() ? is_folder : volume_.stamp(place.inode) == item.hash) return;
-    if (!is_cache(volume_, item.path, place.inode)) return kept(item.path);
+    if (!is_cache(volume_, item.path, place.inode)) {
+      // The guest has this very file. A second one in the slot would make it look unused once it is gone.
+      if (slot && !item.is_folder() && !volume_.stamp(place.inode) && has_content_of(item))
+        volume_.remove(*slot);
+      return kept(item.path);
+    }
     volume_.remove(place);
   }
   if (!slot && !item.is_folder()) return;

@@ -38,9 +38,25 @@ std::string_view each_entry(std::string_view tar, const VisitEntry& visit) {
   return tar.substr(std::min<size_t>(archive_read_header_position(source.get()), tar.size()));
 }
 
+uint64_t data_bytes(archive_entry* entry) {
+  if (archive_entry_sparse_reset(entry) == 0) return archive_entry_size(entry);
+  uint64_t total = 0;
+  for (la_int64_t at = 0, size = 0; archive_entry_sparse_next(entry, &at, &size) == ARCHIVE_OK;)
+    total += size;
+  return total;
+}
+
 Archive write_gnu_tar(std::string& out) {
   Archive sink(archive_write_new(), archive_free);
   archive_write_set_format_gnutar(sink.get());
+  proceeds(sink, archive_write_open(sink.get(), &out, nullptr, append, nullptr));
+  return sink;
+}
+
+Archive write_pax_tar(std::string& out) {
+  Archive sink(archive_write_new(), archive_free);
+  archive_write_set_format_pax(sink.get());
+  archive_write_set_options(sink.get(), "hdrcharset=BINARY");
   proceeds(sink, archive_write_open(sink.get(), &out, nullptr, append, nullptr));
   return sink;
 }

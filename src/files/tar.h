@@ -27,6 +27,7 @@ std::string_view each_entry(std::string_view tar, const VisitEntry& visit);
 
 // Starts an archive in the GNU format, which keeps names as bytes, and no time of access.
 Archive write_gnu_tar(std::string& out);
+Archive write_pax_tar(std::string& out);  // Only this has times finer than a second.
 // libarchive's callback for writing to a std::string.
 la_ssize_t append(archive*, void* out, const void* data, size_t size);
 
@@ -34,5 +35,8 @@ la_ssize_t append(archive*, void* out, const void* data, size_t size);
 inline std::filesystem::path from_top(const std::string& path) {
   return std::filesystem::path("/" + path).lexically_normal().relative_path();
 }
+
+// The bytes of a file that are not in holes.
+uint64_t data_bytes(archive_entry* entry);
 
 }  // namespace keel::files

@@ -39,6 +39,21 @@ void add_piece(std::vector<Piece>& pieces, Piece piece) {
   }
 }
 
+// The first name of each file, by its later ones.
+std::map<std::string, std::string> hard_links(const std::map<std::string, Inode>& inodes) {
+  std::map<std::string, std::string> links;
+  std::map<Inode, std::string> first_names;
+  for (const auto& [path, inode] : inodes) {
+    if (const auto [first, added] = first_names.try_emplace(inode, path); !added) links[path] = first->second;
+  }
+  return links;
+}
+
+std::string id_with_links(Listing listing, const std::map<std::string, std::string>& links) {
+  for (const auto& [path, first] : links) listing.at(path).hash = hash64(first);
+  return id_of(listing);
+}
+
 }  // namespace
 
 Tree::Tree(Bytes tar) : tar_(std::move(tar)), disk_(kScratchBlocks) {}
@@ -50,12 +65,8 @@ Result<std::shared_ptr<const Tree>> Tree::from_tar(Bytes tar, size_t most_bytes)
     return pass_on(unpacked);
   Volume volume(tree->disk_, Volume::Start::open, no_time);
   auto [listing, inodes] = list_all(volume);
-  std::map<Inode, std::string> first_names;
-  for (const auto& [path, inode] : inodes) {
-    if (const auto [first, added] = first_names.try_emplace(inode, path); !added)
-      tree->same_as_[path] = first->second;
-  }
-  tree->id_ = id_of(listing);
+  tree->same_as_ = hard_links(inodes);
+  tree->id_ = id_with_links(listing, tree->same_as_);
   tree->contents_ = contents_of(listing);
   tree->listing_ = std::move(listing);
   return tree;
@@ -70,11 +81,13 @@ Result<Parcel> Tree::differences(const Inventory& inventory, const RootOptions& 
   Parcel parcel{.root = contents_, .base = inventory.release};
   if (options.is_current) parcel.rest = Rest::shrinks;
   std::set<uint64_t> unmatched(inventory.fingerprints.begin(), inventory.fingerprints.end());
+  std::set<std::string_view> linked;  // No fingerprint shows that.
+  for (const auto& [path, first] : same_as_) linked.insert({path, first});
   for (const auto& [path, item] : listing_) {
     const bool same = unmatched.erase(item.fingerprint()) > 0;
     const bool overwrites = overwrite.contains(path) && !(same && options.overwrites_only_changes);
     if (overwrites) parcel.overwrite.push_back(path);
-    if (same && !overwrites) continue;
+    if (same && !overwrites && !linked.contains(path)) continue;
     parcel.items.push_back({item, same_as_.contains(path) ? same_as_.at(path) : ""});
   }
   if (!parcel.overwrite.empty())
@@ -128,7 +141,7 @@ Result<std::string> record_first_release(Blocks& disk) try {
   const Listing& listing = found.first;
   for (const auto& named : found.second)
     volume.change([&] { volume.set_stamp(named.second, listing.at(named.first).hash); });
-  const std::string id = id_of(listing);
+  const std::string id = id_with_links(listing, hard_links(found.second));
   ReleaseStore(volume).record_first(id, listing);
   return id;
 } catch (const Refusal&) {

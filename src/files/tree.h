@@ -20,7 +20,7 @@ class Tree {
  public:
   static Result<std::shared_ptr<const Tree>> from_tar(Bytes tar, size_t most_bytes);
 
-  // In hexadecimal. It depends on the paths, contents and permissions alone.
+  // In hexadecimal. It depends on the paths, contents, hard links and permissions alone.
   const std::string& id() const { return id_; }
   const Bytes& tar() const { return tar_; }
 

@@ -37,6 +37,14 @@ void Unpacker::unpack(std::string_view tar, const std::function<bool(const std::
     throw Error{Errc::invalid, "the archive is cut short"};
   if (end.find_first_not_of('\0') != std::string_view::npos)
     throw Error{Errc::invalid, "the archive goes on after its end"};
+  walk(volume_, [this](const std::string& path, Inode inode, mode_t type) {
+    if (const auto time = folder_times_.find(path); S_ISDIR(type) && time != folder_times_.end())
+      change([&] {
+        volume_.set(inode, {.modified = time->second});
+        volume_.set_stamp(inode, Volume::kNoHash);
+      });
+    return path.size() < PATH_MAX;
+  });
 }
 
 void Unpacker::check_paths() {
@@ -90,6 +98,7 @@ void Unpacker::add(const Archive& source, archive_entry& entry, const std::strin
   if (S_ISREG(mode)) fill(source, inode);
   const timespec time{archive_entry_mtime(&entry),
                       std::clamp(archive_entry_mtime_nsec(&entry), 0L, 999'999'999L)};
+  if (S_ISDIR(mode)) folder_times_[("/" / from_top(path) / "").parent_path()] = time;
   change([&] {
     volume_.set(inode, {mode, static_cast<uid_t>(archive_entry_uid(&entry)),
                         static_cast<gid_t>(archive_entry_gid(&entry)), time, time});

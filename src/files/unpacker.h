@@ -28,7 +28,8 @@ class Unpacker {
   Volume::Usage free_at_first_;
   size_t most_bytes_;
   std::string& current_;
-  std::set<std::string> left_out_;  // Devices and pipes, whose hard links go with them.
+  std::map<std::string, timespec> folder_times_;  // Each entry that follows a folder changes its time.
+  std::set<std::string> left_out_;                // Devices and pipes, whose hard links go with them.
 };
 
 }  // namespace keel::files

@@ -98,6 +98,7 @@ class Volume {
   std::string read_link(Inode link);
   // Stops when `visit` returns false.
   void list(Inode folder, uint64_t from, const std::function<bool(const Entry&)>& visit);
+  bool has_gap(Inode folder);  // An entry has been removed, and no other has taken all of its room.
   size_t read(Inode file, uint64_t offset, std::span<char> out);
 
   // Where this part of the file is on the disk, or 0 for a hole.

@@ -98,7 +98,8 @@ void find_reasons_to_restart(Step& step, const Json& wanted, bool other_files) {
   // A program that is declared a job only now takes the name for the run that it has had.
   if (const auto& run = step.declared->spec.declarations.run; run && is_job(step.now)) {
     if (program.at("run") != *run) step.replaces.push_back("the run " + *run);
-    step.has_run = program.at("run") == *run && !step.replaces.empty();
+    step.has_run = program.at("run") == *run && !step.replaces.empty() &&
+                   (step.now.at("state") != "stopped" || is_up(step.now));
   }
   // More room is no reason to do a job again.
   const bool is_done = step.declared->is_job() || (is_finished_job(step.now) && !step.declared->runs_again());

@@ -16,6 +16,15 @@ Blob blob_of(const Json& descriptor) {
   return {"blobs/sha256/" + hash, hash};
 }
 
+// An index may list anything else beside its images, and that is no error.
+bool may_be_manifest(const Json& descriptor) {
+  static const std::set<std::string> kTypes{"", "application/vnd.oci.image.manifest.v1+json",
+                                            "application/vnd.oci.image.index.v1+json",
+                                            "application/vnd.docker.distribution.manifest.v2+json",
+                                            "application/vnd.docker.distribution.manifest.list.v2+json"};
+  return kTypes.contains(field<std::string>(descriptor, "mediaType"));
+}
+
 class Catalog {
  public:
   explicit Catalog(const Package& package) : package_(package) {}
@@ -37,6 +46,7 @@ class Catalog {
     for (const Json& descriptor : field(index, "manifests", Json::array())) {
       if (++manifests_ > kMostManifests)
         refuse(reason::kBadImage, "it has over {} manifests", kMostManifests);
+      if (!may_be_manifest(descriptor)) continue;
       Names names = inherited;
       const auto annotations = field<Json>(descriptor, "annotations");
       for (const char* key : {"org.opencontainers.image.ref.name", "io.containerd.image.name"}) {

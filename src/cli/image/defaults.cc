@@ -46,6 +46,13 @@ Json Defaults::take_variables(const Json& variables) {
   return all;
 }
 
+std::optional<std::string> Defaults::own_user() const {
+  Json ids = field(running_, "env", Json::object()).value(kUserVariable, Json());
+  if (was_images(variable(kUserVariable, ids))) ids = nullptr;
+  ids = spec_.environment.value(kUserVariable, ids);
+  return ids.is_string() ? std::optional(ids.get<std::string>()) : std::nullopt;
+}
+
 void Defaults::take_port(const std::function<uint16_t()>& exposed) {
   if (spec_.http_port || (!running_.empty() && !was_images(port(field<uint16_t>(running_, "http"))))) return;
   const bool has_kind = !spec_.declarations.kind.value_or(field<std::string>(running_, "kind")).empty();

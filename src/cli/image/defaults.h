@@ -17,6 +17,8 @@ class Defaults {
   // Gives `spec` the image's variables, and removes the old image's. Returns all that the program will have,
   // except for secrets.
   Json take_variables(const Json& variables);
+  // The ids that the operator has chosen for the program, now or earlier.
+  std::optional<std::string> own_user() const;
   // Calls `exposed` only if the operator has chosen no port.
   void take_port(const std::function<uint16_t()>& exposed);
   // Whether the command in `spec` would take the place of another that the operator gave.

@@ -93,7 +93,11 @@ void take(const Package& package, const ImageOptions& options, VmSpec& spec, con
 
   files::Layers root(kLargestLayer);
   lay(package, image, root);
-  const User user = find_user(options.user.value_or(field<std::string>(settings, "User")), root);
+  // HOME is that of the user who runs the program, whoever chose that.
+  const std::optional<std::string> own = defaults.own_user();
+  const User user = find_user(
+      options.user.value_or(own ? own->substr(0, own->find(':')) : field<std::string>(settings, "User")),
+      root);
   if (options.user) spec.environment[kUserVariable] = user.ids;
   const Json variables = defaults.take_variables(variables_of(settings, user));
   const Surroundings in{root, variables.value("PATH", kDockersPath), variables.value(kWorkdirVariable, "/")};

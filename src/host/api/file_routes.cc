@@ -136,11 +136,12 @@ Result<Order> read_order(const Exchange& exchange, Form form) {
 
 struct Prepared {
   files::CopyBegin begin;
+  files::CopyName name;
   std::vector<Bytes> pieces;
   Json summary;
 };
 
-// Not for the core. A repeat is the same request with the same files.
+// Not for the core.
 Result<Prepared> prepare(const Exchange& exchange, Order order) {
   const Bytes body(std::exchange(exchange.request().body, {}));
   files::CopyBegin& begin = order.begin;
@@ -150,8 +151,11 @@ Result<Prepared> prepare(const Exchange& exchange, Order order) {
   const Result<Copy> copy = order.form == Form::file ? Copy::of_file(body, order.permissions, order.modified)
                                                      : Copy::from_tar(body);
   return copy.map([&](const Copy& all) {
+    const files::CopyName name{hash64(*exchange.parameter("request")),
+                               hash64(encode(std::vector{begin.path, begin.name}), all.hash_of_contents())};
     return Prepared{begin,
-                    all.to_pieces(begin),
+                    name,
+                    all.to_pieces(begin, name),
                     {{"vm", exchange.names().vm}, {"files", all.files()}, {"bytes", all.bytes()}}};
   });
 }
@@ -159,16 +163,19 @@ Result<Prepared> prepare(const Exchange& exchange, Order order) {
 void deliver(const Services& services, const Exchange& exchange, const VmRecord& record,
              const Prepared& copy) {
   if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
-  const auto done = [=, &services, id = copy.begin.id,
+  const auto done = [=, &services, question = files::CopyQuestion{copy.begin.id, copy.name},
                      summary = copy.summary](const Result<CopyVerdict>& verdict) {
     const Result<> made = verdict.and_then(files::check_verdict);
     if (made) return exchange.reply(summary);
     if (verdict || made.error().code != Errc::conflict) return exchange.refuse(made.error());
     // No kernel runs that could tell a repeat. The program may even have ended because it got these files.
     const auto reply = exchange.then([=](const std::vector<Bytes>& found) {
-      found.empty() ? exchange.refuse(made.error()) : exchange.reply(summary);
+      const Result<> earlier =
+          found.empty() ? made : decode<CopyVerdict>(found.front()).and_then(files::check_verdict);
+      earlier ? exchange.reply(summary) : exchange.refuse(earlier.error());
     });
-    ask_about_files(services, exchange, record, files::Ask::has_copy, Bytes(encode(id)), kSmallCopy, reply);
+    ask_about_files(services, exchange, record, files::Ask::has_copy, Bytes(encode(question)), kSmallCopy,
+                    reply);
   };
   services.node.copy_in(record.id, copy.begin.attempt, copy.pieces,
                         while_holding<CopyVerdict>(services, done, kCopyPatience));

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/work.h"
 #include "protocol/limits.h"
 #include "protocol/wire/wire_schema.h"
 
@@ -23,6 +24,7 @@ namespace runs {
 namespace {
 
 constexpr char kUnnamed = '_';
+constexpr const char* kAwaitsStart = "awaits start";  // A key beside that of the releases.
 
 auto all_in(const DeviceState& state) {
   return std::ranges::subrange(state.extensions.lower_bound({extension::kRun, ""}),
@@ -47,6 +49,25 @@ bool has_room_for(const DeviceState& state, const std::string& name) {
 
 device::Extension as_event(const std::string& name, std::optional<GuestExit> exit) {
   return {extension::kRun, name, protobuf::encode(Run{.exit = exit})};
+}
+
+bool awaits_start(const DeviceState& state) {
+  return state.extensions.contains({extension::kReleases, kAwaitsStart});
+}
+
+device::Extension awaiting_start(bool awaits) {
+  return {extension::kReleases, kAwaitsStart, awaits ? "1" : ""};
+}
+
+void note_start(Journal& journal) {
+  if (!awaits_start(journal.state())) return;
+  journal.record(awaiting_start(false));
+  if (const auto job = releases_in(journal.state()).current) work::remember(journal, *job);
+}
+
+void note_end(Journal& journal, const std::string& name, GuestExit exit) {
+  journal.record(awaits_start(journal.state()) ? device::Extension{extension::kRun, name}
+                                               : as_event(name, exit));
 }
 
 void forget_unnamed(Journal& journal, const Releases& kept) {

@@ -1,5 +1,5 @@
 // The runs of declared jobs that a VM has started. A name is recorded in the checkpoint that loads its
-// program, and no program is ever loaded to run under it again.
+// program, and once that has begun, no program is ever loaded to run under it again.
 #pragma once
 
 #include "protocol/devices/journal.h"
@@ -16,6 +16,15 @@ bool has_room_for(const DeviceState& state, const std::string& name);
 
 // Without an exit, the run is under way.
 device::Extension as_event(const std::string& name, std::optional<GuestExit> exit);
+
+// Whether the current job has been loaded, and no epoch of it recorded. If it ends like that, nothing can
+// have seen it, so it has not run. Only from the eighth level on, since an older holder would not note its
+// start.
+bool awaits_start(const DeviceState& state);
+device::Extension awaiting_start(bool awaits);
+void note_start(Journal& journal);
+void note_end(Journal& journal, const std::string& name, GuestExit exit);
+
 // Only a kept release can bring one of Keel's own names back, so the others need no room.
 void forget_unnamed(Journal& journal, const Releases& kept);
 

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/runs.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
@@ -27,6 +28,10 @@ std::vector<std::string> hashes_of(const Work& work) {
 bool does(const Release& release, const Work& work) {
   const std::vector hashes = hashes_of(work);
   return std::ranges::find_first_of(hashes, hashes_of(work_of(release))) != hashes.end();
+}
+
+bool has_run(const std::optional<Release>& previous, const DeviceState& state) {
+  return previous && stays_ended(state, *previous);
 }
 
 }  // namespace
@@ -57,9 +62,9 @@ Work learn(Releases& kept, uint64_t task, const FileContents& contents) {
 }
 
 Precedent precedent_of(const Work& work, const Releases& kept, const DeviceState& state) {
-  if (kept.current && does(*kept.current, work)) return Precedent::current;
-  if (const auto& old = kept.previous; old && (old->finished || !old->run.empty()) && does(*old, work))
-    return old->withdrawn ? Precedent::withdrawn : Precedent::earlier;
+  if (kept.current && !runs::awaits_start(state) && does(*kept.current, work)) return Precedent::current;
+  if (has_run(kept.previous, state) && does(*kept.previous, work))
+    return kept.previous->withdrawn ? Precedent::withdrawn : Precedent::earlier;
   const auto is_remembered = [&](const std::string& hash) {
     return state.extensions.contains({extension::kWork, hash});
   };
@@ -78,6 +83,14 @@ void remember(Journal& journal, const Release& job) {
     if (!journal.state().extensions.contains({extension::kWork, hash}))
       journal.record(device::Extension{extension::kWork, std::move(hash), "1"});
   }
+}
+
+void remember(Journal& journal, const Releases& kept) {
+  const DeviceState& state = journal.state();
+  if (has_run(kept.previous, state)) remember(journal, *kept.previous);
+  if (kept.current && !runs::awaits_start(state) &&
+      (!kept.current->run.empty() || has_finished(*kept.current, state.exit)))
+    remember(journal, *kept.current);
 }
 
 }  // namespace keel::work

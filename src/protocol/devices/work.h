@@ -36,5 +36,6 @@ Precedent precedent_of(const Work& work, const Releases& kept, const DeviceState
 // A VM forgets none of its work, so it takes no further job once this is false.
 bool has_room(const DeviceState& state);
 void remember(Journal& journal, const Release& job);
+void remember(Journal& journal, const Releases& kept);  // Those that are jobs, and have run.
 
 }  // namespace keel::work

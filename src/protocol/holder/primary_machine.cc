@@ -272,6 +272,7 @@ void Primary::record_epoch(Epoch& epoch) {
   // A failure can make any epoch the last.
   if (epoch.expects_caller != absent_caller::in(journal_.state()))
     journal_.record(absent_caller::as_event(epoch.expects_caller));
+  runs::note_start(journal_);
   if (epoch.exit) record_exit(*epoch.exit);
 }
 
@@ -286,7 +287,7 @@ void Primary::record_exit(GuestExit exit) {
   std::erase_if(untaken_, [](const GuestInput& input) { return std::holds_alternative<CallAnswer>(input); });
   calls_->program_ended();
   if (const auto current = releases().current; current && !current->run.empty())
-    journal_.record(runs::as_event(current->run, exit));
+    runs::note_end(journal_, current->run, exit);
   if (absent_caller::in(journal_.state())) journal_.record(absent_caller::as_event(false));
   journal_.record(device::Ended{exit});
 }

@@ -1,4 +1,5 @@
 // Putting a program in the VM's memory, and doing so again by the program's own policy.
+#include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -59,6 +60,7 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   if (auto retired = retire_secrets(journal_.state())) journal_.record(std::move(*retired));
   debts_.change_program(program);
   journal_.record(device::Ended{});
+  if (runs::awaits_start(journal_.state())) journal_.record(runs::awaiting_start(false));
   streams_.change_program(program, untaken_);
   journal_.record(start_of(program, up_after));
   take_back_requests();

@@ -79,6 +79,8 @@ void Primary::restart(RestartRequest request, Callback<> done) {
              "or end it with `--kill`",
              current->run));
   }
+  if (is_job && runs::awaits_start(state) && !is_let_run())
+    request.grace = {};  // It must not start just to end.
   // The program that it goes back to is still ending, and may yet turn out to have finished.
   if (current && request.back == current->number) request.once = true;
   Result<Release> next = choose_release(request);
@@ -122,11 +124,7 @@ Result<Release> Primary::choose_release(const RestartRequest& request) {
 
   const work::Work wanted = work::learn(all, work::task_of(with.program), *request.contents);
   if (!request.contents->current.empty()) journal_.record(as_event(all));
-  // The restart may drop either.
-  if (all.previous && (all.previous->finished || !all.previous->run.empty()))
-    work::remember(journal_, *all.previous);
-  if (all.current && (has_finished(*all.current, state.exit) || !all.current->run.empty()))
-    work::remember(journal_, *all.current);
+  work::remember(journal_, all);  // The restart may drop either.
   if (work::may_be_job(with.program) && !work::has_room(state))
     return fail(Errc::too_large, "the VM has run as many different jobs as it can remember. Use another VM");
 

@@ -2,7 +2,6 @@
 #include "protocol/devices/console.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/runs.h"
-#include "protocol/devices/work.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
@@ -56,13 +55,12 @@ void Restart::install_next(const Result<Bytes>& image) {
   all.current->finished = all.current->withdrawn = false;
   all.last_number = std::max(all.last_number, next.number);
   journal.record(as_event(all));
-  if (!next.run.empty()) {
-    journal.record(runs::as_event(next.run, ended));
-    work::remember(journal, next);  // If it fails before it is up, its release is not kept.
-  }
+  if (!next.run.empty()) journal.record(runs::as_event(next.run, ended));
   Bytes changes =
       primary_.install(next.program, next.up_after, *image, fmt::format("{} requests abandoned", abandoned_));
   if (ended) journal.record(device::Ended{ended});
+  if (!next.run.empty() && !ended && primary_.context_.level() >= kEighthLevel)
+    journal.record(runs::awaiting_start(true));
   progress_.next.finished = ended.has_value();
   enter(starting, std::move(changes));
 }

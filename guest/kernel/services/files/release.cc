@@ -34,7 +34,8 @@ void run_errand(size_t size, const std::string& release) {
         [](std::string_view piece) { keel_reply(kKernelsTicket, piece.data(), piece.size()); });
     files::send_copy(volume(), std::string(errand.parcel.view()), out);
   } else if (errand.ask == files::Ask::has_copy) {
-    answer(files::has_copy(volume(), Decoder(errand.parcel).next<uint64_t>()) ? "!" : "");
+    const auto [id, name] = Decoder(errand.parcel).next<files::CopyQuestion>();
+    if (const auto verdict = files::find_copy(volume(), id, name)) answer(encode(*verdict));
   } else {
     answer(files::run_errand(volume(), errand, release, note_kept, note_switching));
   }
