@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from contextlib import closing, contextmanager
 
@@ -77,4 +78,5 @@ def test_a_program_gets_the_grace_that_was_declared_with_it(c, declare, way):  #
             c.keel("vm", "restart", "teller", back=True)
         else:
             c.keel("apply", file(3, grace_s=0.5), yes=True, watch=0)
-    assert "did not end within 1.5 s" in str(c.keel("vm", "logs", "teller"))
+    graces = re.findall(r"did not end within (\S+) s", c.keel("vm", "logs", "teller")["console"])
+    assert graces[1:] == ["1.5"]

@@ -1,4 +1,4 @@
-"""Known issues with container images."""
+"""Damaged container images."""
 
 import hashlib
 import io
