@@ -17,6 +17,8 @@ constexpr int kMostDecodings = 3;
 
 char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
 
+bool is_letter_or_digit(char c) { return (lower(c) >= 'a' && lower(c) <= 'z') || (c >= '0' && c <= '9'); }
+
 // Removes the separator too.
 std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view part = text.substr(0, text.find(separator));
@@ -62,8 +64,7 @@ bool CallField::is(std::string_view other) const { return std::ranges::equal(nam
 
 bool is_field_name(std::string_view name) {
   return !name.empty() && std::ranges::all_of(name, [](char c) {
-    return (lower(c) >= 'a' && lower(c) <= 'z') || (c >= '0' && c <= '9') ||
-           std::string_view("!#$%&'*+-.^_`|~").find(c) != std::string_view::npos;
+    return is_letter_or_digit(c) || std::string_view("!#$%&'*+-.^_`|~").find(c) != std::string_view::npos;
   });
 }
 
@@ -79,10 +80,10 @@ bool is_hop_field(const CallField& field) {
   return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
 }
 
-// Many frameworks read an underscore as a dash.
+// Many frameworks read an underscore as a dash, and PHP reads a dot as one too.
 bool is_keels_field(std::string_view name) {
-  const CallField start{std::string(name.substr(0, 5))};
-  return start.is("Keel-") || start.is("Keel_");
+  return name.size() > 4 && CallField{std::string(name.substr(0, 4))}.is("Keel") &&
+         !is_letter_or_digit(name[4]);
 }
 
 Result<CallRequest> parse_call(std::string_view text) {

@@ -38,6 +38,12 @@ TEST(CallText, AProgramsKeyIsInTheOutletsHeaderOrElseTheUsualOne) {
   EXPECT_EQ(key("X-Id:" + std::string(limits::kCallKey + 1, 'k') + "\n", "X-Id"), "refused");
 }
 
+TEST(CallText, NoSpellingOfKeelsOwnFieldsPasses) {
+  for (const char* name : {"Keel-Caller", "keel_owner", "KEEL.Owner", "Keel~Caller"})
+    EXPECT_TRUE(is_keels_field(name)) << name;
+  for (const char* name : {"Keel", "Keeler", "Keel2-Caller"}) EXPECT_FALSE(is_keels_field(name)) << name;
+}
+
 TEST(CallBook, KeysOutlastTheirResponsesAndOwedResponsesGoLast) {
   Journal journal;
   CallBook book(journal);

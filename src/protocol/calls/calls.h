@@ -81,7 +81,8 @@ class Calls {
   bool holds_program() const { return call_hold::in(journal_.state()); }
   OutletNames outlets_in_use() const;
   bool cannot_reach(const std::string& outlet) const;
-  size_t stuck_at(const std::string& outlet) const;
+  size_t stuck_at(
+      const std::string& outlet) const;  // Those that are awaited, and whose attempts have failed.
   std::map<std::string, PendingCalls> pending() const;  // By outlet.
   std::string trouble() const;                          // Why some call waits, if any does.
   void describe(VmStatus& status) const;
@@ -201,6 +202,7 @@ class Calls {
 
   // calls_doubts.cc
   std::string what_happened(const Call& call) const;
+  bool is_stuck(const Call& call) const;
   void doubt(Call call, const std::string& why, CallError error = CallError::in_doubt);
 
   Context& context_;

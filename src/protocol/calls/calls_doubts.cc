@@ -52,13 +52,26 @@ OutletNames Calls::outlets_in_use() const {
 }
 
 bool Calls::cannot_reach(const std::string& outlet) const {
-  return unreached_.contains(outlet) && stuck_at(outlet) > 0;
+  return unreached_.contains(outlet) &&
+         std::ranges::any_of(open_, [&, now = context_.now()](const auto& open) {
+           return now - open.second.since > kOverdue && book_.find(open.first)->outlet == outlet;
+         });
 }
 
+// An answer that is only slow may come at any moment, and its request then needs its place.
 size_t Calls::stuck_at(const std::string& outlet) const {
-  return std::ranges::count_if(open_, [&, now = context_.now()](const auto& open) {
-    return now - open.second.since > kOverdue && book_.find(open.first)->outlet == outlet;
+  return std::ranges::count_if(open_, [&](const auto& open) {
+    const Call& call = *book_.find(open.first);
+    return call.outlet == outlet && !call.unattended && is_stuck(call);
   });
+}
+
+bool Calls::is_stuck(const Call& call) const {
+  const Open& open = open_.at(call.id);
+  const auto route = routes_.find(call.outlet);
+  const Duration pause = call.has_effect && route != routes_.end() ? route->second.pause : 0s;
+  // One failure is routine.
+  return std::max(open.wait, pause) > timing::kRetry && open.state != Open::State::answered;
 }
 
 std::map<std::string, PendingCalls> Calls::pending() const {
@@ -81,10 +94,7 @@ std::map<std::string, PendingCalls> Calls::pending() const {
 std::string Calls::trouble() const {
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);
-    const auto route = routes_.find(call.outlet);
-    const Duration pause = call.has_effect && route != routes_.end() ? route->second.pause : 0s;
-    // One failure is routine.
-    if (std::max(open.wait, pause) <= timing::kRetry || open.state == Open::State::answered) continue;
+    if (!is_stuck(call)) continue;
     return fmt::format("calls wait for the outlet {}: {}", call.outlet, what_happened(call));
   }
   return "";

@@ -17,7 +17,7 @@ Places Primary::places() const {
     places.free_bytes = vitals->free_bytes;
   // If all outlets are dead, more requests would only wait too.
   const auto is_dead = [this](const std::string& outlet) {
-    return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.held_up(outlet)
+    return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.in_trouble(outlet)
                                                              : calls_->stuck_at(outlet) > 0;
   };
   if (state.outlets.size() == 1 || std::ranges::all_of(state.outlets, is_dead)) return places;
