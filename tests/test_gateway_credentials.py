@@ -3,6 +3,7 @@
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_gateway import Web, certify, client_of, program, refusal, trusting  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
 
@@ -72,3 +73,8 @@ def test_exposing_again_changes_only_what_it_names(web, tmp_path):
     assert by_api.json()["settings"] == settings
     assert refusal(web.ask()) == (403, "forbidden", False)
     assert expose(web, "--no-client-ca") == settings | {"client_ca": ""}
+
+
+@open_bug("a client's Keel.Owner reaches the program, and PHP reads that as Keel's own header")
+def test_no_header_that_could_pass_for_keels_own_reaches_the_program(web):
+    assert "Keel.Owner" not in web.ask(headers={"Keel.Owner": "operator:root"}).json()["head"]

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_gateway import MIB, connect, program, read, refusal  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
 
@@ -49,3 +50,11 @@ def test_reads_take_no_room_for_keys(steady_cluster, start):  # noqa: F811
     for number in range(12):
         web.ask(f"/?size={MIB}", None, key(str(number)), method="GET")
     assert web.ask(headers=key("payment")).status == 200
+
+
+@open_bug("a stranger fills the room for keys with POSTs to a public page")
+def test_a_strangers_posts_leave_room_for_others_keys(steady_cluster, start):  # noqa: F811
+    web = start(steady_cluster, "--key-room", 8)
+    for number in range(12):
+        web.ask(f"/?size={MIB}", None, key(str(number)))
+    assert web.ask(headers=key("payment", Authorization="Bearer alice")).status == 200

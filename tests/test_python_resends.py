@@ -1,11 +1,13 @@
 """Whatever `OutcomeUnknown` gives can be resent by anyone, any number of times, and runs once."""
 
 import pickle
+import re
 
 import pytest
 
 from harness import wait_for
 from keel_client import Client, Invalid, OutcomeUnknown, Unavailable
+from keel_client.connections import Message
 
 
 def closed_with_two_payments(cluster, journal=None):
@@ -37,3 +39,14 @@ def test_a_successor_with_another_name_or_journal_resends_the_same_request(
         inbox = client.inbox("teller", name, journal=new)
         assert [inbox.resend(request), inbox.resend(request)] == [b"settled 1"] * 2
         assert client.inbox("teller", "auditor").send("count") == b"settled 1 refused 0"
+
+
+def test_a_client_that_closes_says_that_it_has_fetched_its_replies(steady_cluster, monkeypatch):
+    steady_cluster.create_vm("teller")
+    sent, encode = [], Message.encode
+    monkeypatch.setattr(Message, "encode", lambda *given: sent.append(encode(*given)) or sent[-1])
+    monkeypatch.setattr("keel_client.awaited.LINGER_S", 3600)
+    monkeypatch.setattr("keel_client.awaited.LEAVE_S", 60)
+    with Client(steady_cluster.profile) as client:
+        client.inbox("teller", "brief").send("count")
+    assert re.search(rb"Keel-Awaits: \d+ \d+\r\n", sent[-1])

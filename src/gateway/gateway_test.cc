@@ -65,6 +65,13 @@ TEST_F(CourierTest, ARefusalDoesNotSpeakForAnEarlierTry) {
   EXPECT_THAT(response_for(delivered_.at(0), false).head, HasSubstr("in-doubt\r\nKeel-May-Have-Run: true"));
 }
 
+TEST_F(CourierTest, AFullRoomForKeysDoesNotSpeakForAnEarlierTry) {
+  deliver();
+  answer_last(fail(Errc::unknown, ""));
+  answer_last(fail(Errc::busy, reason::kKeysFull, ""));
+  EXPECT_EQ(response_for(delivered_.at(0), false).status, 504);
+}
+
 TEST_F(CourierTest, HoldsNoRequestForEverOrForNobody) {
   deliver();
   now_ += Courier::kLongestHold;

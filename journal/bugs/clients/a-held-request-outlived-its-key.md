@@ -11,6 +11,7 @@ the socket, and the key is judged as of then. The VM records the latest expiry t
 a whole lifetime was the first plan, but a repeat that comes near the end of its key's life needs less than that.
 
 **Cost, and what is left.** Expired keys stay for 150 s unless their room is needed, and then a request that was held for over 2 s can get 503. Time that a
-message spends between two hosts is not counted.
+message spends between two hosts is not counted, so a true repeat gets its
+first response for 15 s more, which is as long as a host awaits one try.
 
 **Tests.** `test_an_attempt_that_a_host_holds_while_its_key_expires_does_not_run` and `Keys.AHeldRequestIsJudgedAsOfItsArrival`.

@@ -17,12 +17,11 @@ struct CallerFence {
 KEEL_FIELDS(CallerFence, (1, caller), (2, generation));
 
 bool is_from_replaced_caller(Journal& journal, const Submission& submission, const Directory& directory) {
-  const bool only_reads = !submission.awaits && !submission.is_question;
-  if (!senders::is_vm(submission.owner) || only_reads || journal.state().import.open) return false;
+  // A call that only reads has no list.
+  if (!senders::is_vm(submission.owner) || !submission.awaits || journal.state().import.open) return false;
   const VmRecord* caller = directory.find(submission.owner.substr(senders::kVm.size()));
   // A call keeps the number of the generation that made it, but its list is that of the one that sends it.
-  const Generation sender =
-      call_numbered(submission.awaits ? submission.awaits->serial : submission.number).generation;
+  const Generation sender = call_numbered(submission.awaits->serial).generation;
   const CallerFence own{submission.client.substr(0, submission.client.find('-')), sender};
   const auto noted = read_note<CallerFence>(journal.state(), extension::kCallerFence, submission.owner);
   const Generation fence = noted.caller == own.caller ? noted.generation : Generation{};

@@ -9,8 +9,7 @@
 
 namespace keel {
 
-// For a submission from a VM, it also notes the latest generation that it has seen of that VM. A question
-// raises the fence to the generation in its number.
+// For a call from a VM, it also notes the latest generation that it has seen of that VM.
 bool is_from_replaced_caller(Journal& journal, const Submission& submission, const Directory& directory);
 
 }  // namespace keel

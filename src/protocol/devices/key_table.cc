@@ -3,6 +3,7 @@
 #include "protocol/devices/notes.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/timing.h"
 #include "protocol/wire/key_binding.h"
 #include "protocol/wire/wire_schema.h"
 
@@ -64,12 +65,14 @@ std::optional<KeyTable::Kept> KeyTable::find(const Idempotency& request) {
   const std::optional<Table::Entry> entry = table_.find(request.key);
   if (!entry || entry->value_size < sizeof(Head)) return std::nullopt;
   const auto head = start_of<Head>(entry->value());
-  if (head.expiry < clock() - request.held_for) return std::nullopt;
+  const Duration expired_for = clock() - request.held_for - head.expiry;
   std::string_view rest = entry->value().substr(sizeof head);
   Kept kept;
   kept.first.fingerprint = rest.substr(0, head.fingerprint_size);
   rest.remove_prefix(kept.first.fingerprint.size());
   kept.first.binding = rest.substr(0, head.binding_size);
+  // No host has counted the request's time on a link, so a true repeat gets the benefit of that doubt.
+  if (expired_for > (is_repeat(kept.first, request) ? timing::kSubmit : Duration{})) return std::nullopt;
   if (head.has_reply != 0) kept.reply = rest.substr(kept.first.binding.size());
   return kept;
 }

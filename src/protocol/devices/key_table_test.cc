@@ -155,8 +155,10 @@ TEST_F(Keys, AHeldRequestIsJudgedAsOfItsArrival) {
   };
   pay("a");
   pass(24h + 10s);
-  EXPECT_EQ(outcome(held("a", 11s)), "run 1");
-  EXPECT_EQ(outcome(held("b", 11s)), "run 2");
+  EXPECT_EQ(pay("a"), "run 1");  // A link may have held it.
+  pass(1min);
+  EXPECT_EQ(outcome(held("a", 71s)), "run 1");
+  EXPECT_EQ(outcome(held("b", 71s)), "run 2");
   pass(1h);
   reload();
   const Slot late = held("a", 2h);

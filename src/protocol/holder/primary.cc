@@ -18,7 +18,6 @@
 #include "protocol/program/secrets.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
-#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -265,9 +264,6 @@ void Primary::admit(Submission submission, Callback<std::string> done) {
       numbering.name_reused = name_reused;
       return encode_numbering(numbering);
     });
-    // A VM may rely on the fence that its question has raised.
-    if (senders::is_vm(submission.owner))
-      return commit_change({}, [done = std::move(done), answer](const Result<>&) { done(answer); });
     // Numbers that are not committed yet only make the sender begin higher, so it need not wait for those.
     return answer && leased() ? done(std::move(answer))
                               : after_commit([done = std::move(done), answer] { done(answer); });
