@@ -3,7 +3,6 @@
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_gateway import Web, certify, client_of, program, refusal, trusting  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
 
@@ -75,6 +74,5 @@ def test_exposing_again_changes_only_what_it_names(web, tmp_path):
     assert expose(web, "--no-client-ca") == settings | {"client_ca": ""}
 
 
-@open_bug("a client's Keel.Owner reaches the program, and PHP reads that as Keel's own header")
 def test_no_header_that_could_pass_for_keels_own_reaches_the_program(web):
     assert "Keel.Owner" not in web.ask(headers={"Keel.Owner": "operator:root"}).json()["head"]
