@@ -583,7 +583,7 @@ paths:
                   held: {type: boolean}
                   calls: {type: boolean, description: It could repeat calls to HTTP outlets}
                   original_may_run: {type: boolean}
-                  given_up_hosts: {type: array, items: {type: string}, description: Those that may be running what a forced recovery gave up}
+                  given_up_hosts: {type: array, items: {type: string}, description: Those that may be running a deleted original or what a forced recovery gave up}
                   other_copy: {type: [string, "null"], description: "Why another copy may make the same calls, which needs `beside_original`"}
                   taken_requests:
                     type: array

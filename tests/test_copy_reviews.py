@@ -103,19 +103,20 @@ def test_an_original_that_was_only_called_can_be_replaced(c, program, copy_of): 
 def test_a_deleted_original_runs_until_its_hosts_know(start_cluster, program, tmp_path):  # noqa: F811
     cluster, others = start_cluster(hosts=5, stand_ins=False), ["h3", "h4", "h5"]
 
-    def accept():
-        answer = cluster.call("POST", "/v1/vms/copy/accept?calls=true", via=others, patience=20)
+    def accept(more=""):
+        answer = cluster.call("POST", f"/v1/vms/copy/accept?calls=true{more}", via=others, patience=20)
         return json.loads(answer.body)
 
     with Receiver(cluster, tmp_path) as bank:
-        bank.add_outlets()
+        reconfigure(cluster, bank.table("plain") + '\n[outlets.ledger]\nkind = "vm"\nvm = "ledger"\n')
         teller = Relay(cluster, program, "--outlet", "plain", "--hosts", "h1,h2,h3")
         cluster.keel("vm", "export", teller.name, tmp_path / "export")
         cluster.keel("vm", "import", "copy", tmp_path / "export", hosts=",".join(others))
         cluster.dev("partition", "h1", "h2")
         assert cluster.call("DELETE", f"/v1/vms/{teller.name}", via=others, patience=20).status == 200
-        report = accept()
-        assert report["held"] and report["original_may_run"]
+        cluster.wait_for_vm("copy", lambda vm: vm["protected"], via=others)
+        for report in (accept(), accept("&replace=true&withdrawn=true")):
+            assert report["held"] and report["original_may_run"]
         cluster.dev("heal")
         wait_for(lambda: not accept()["held"], "the original's hosts to let go of it")
 

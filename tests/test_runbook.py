@@ -419,6 +419,8 @@ def test_moving_a_store_a_second_time(site):
     for volume in ("fast", "bigger"):
         (site.folder / "lib" / volume).mkdir()
         site.shell(SECTIONS["Moving a store"][0].replace("/fast/", f"/{volume}/"))
+    with pytest.raises(CommandFailed):  # It would merge the store into its earlier copy.
+        site.follow("Moving a store")
     store = site.folder / "lib/bigger/h1"
     assert (site.folder / "lib/h1/data").resolve() == store and list(store.glob("key-*"))
     site.cluster.wait_until_protected("teller")

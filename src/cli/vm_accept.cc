@@ -213,7 +213,7 @@ std::string describe_review(const Json& report) {
     return details +
            fmt::format(
                "{} may be cut off, and still run it and make its calls. It will not run until you choose.\n"
-               "  Bring them back, or switch them off and run `keel host lost` for them. Then: {}\n"
+               "  Bring them back, or switch them off, declare them lost and remove them. Then: {}\n"
                "  To let it run all the same: {} --beside-original\n",
                some_of(hosts), accept, accept);
   }

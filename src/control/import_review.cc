@@ -168,15 +168,28 @@ class Review : public std::enable_shared_from_this<Review> {
     has_calls_ = has_calls_ || (!has_none && !ports_.outlets.names_for_calls().empty());
   }
 
+  // Unless its holder says otherwise, the original may have been given any since the export.
+  OutletNames originals_call_outlets() const {
+    OutletNames outlets = original_.call_outlets.value_or(call_outlets_);
+    if (!original_.call_outlets) add_missing(outlets, ports_.outlets.names_for_calls());
+    return outlets;
+  }
+
+  bool leads_to_vm(const std::string& outlet) const { return !ports_.outlets.callee_of(outlet).empty(); }
+
+  // Such calls need no credentials, so they outlast even a replacement.
+  bool deleted_original_may_call_a_vm() const {
+    return has_calls_ && original_.fate == Fate::deleted &&
+           std::ranges::any_of(originals_call_outlets(), std::bind_front(&Review::leads_to_vm, this));
+  }
+
+  bool original_may_run() const { return !origin_.end || deleted_original_may_call_a_vm(); }
+
   // Empty unless the original is to be replaced, and could still pay once its streams are fenced.
   std::string why_no_fence() const {
     if (!replacing() || origin_.end) return "";
-    // Unless its holder says otherwise, it may have been given any outlet since the export.
-    OutletNames outlets = original_.call_outlets.value_or(call_outlets_);
-    if (!original_.call_outlets) add_missing(outlets, ports_.outlets.names_for_calls());
-    const auto is_to_vm = [&](const std::string& outlet) {
-      return !ports_.outlets.callee_of(outlet).empty();
-    };
+    const OutletNames outlets = originals_call_outlets();
+    const auto is_to_vm = std::bind_front(&Review::leads_to_vm, this);
     const auto can_call = [&](const std::string& outlet) {
       return fmt::format("the original of {} {} the outlet {}", name(),
                          original_.call_outlets ? "has" : "may have", outlet);
@@ -189,7 +202,7 @@ class Review : public std::enable_shared_from_this<Review> {
     const std::string remedy =
         original_.fate == Fate::present ? "delete it, or "
         : original_.fate == Fate::deleted
-            ? fmt::format("wait until {} have heard of its deletion, or ", original_.hosts)
+            ? fmt::format("wait until {} have heard of its deletion, or ", fmt::join(original_.hosts, ","))
             : "";
     return fmt::format(
         "{}, and nothing can fence it at an HTTP outlet: {}withdraw its credentials and add --withdrawn",
@@ -260,7 +273,7 @@ class Review : public std::enable_shared_from_this<Review> {
     origin_.id ? mark_from(marked_) : conclude(true);
   }
 
-  bool runs_alone() const { return origin_.end && other_copy_.empty(); }
+  bool runs_alone() const { return !original_may_run() && other_copy_.empty(); }
 
   bool accepts_calls(bool alone) const {
     return request_.calls && (alone || request_.live_original == LiveOriginal::beside);
@@ -316,8 +329,9 @@ class Review : public std::enable_shared_from_this<Review> {
     const std::string reason = may_run ? "" : reason_to_hold();
     Reviewed result{.held = !may_run,
                     .may_repeat_calls = has_calls_,
-                    .original_may_run = !origin_.end,
+                    .original_may_run = original_may_run(),
                     .other_copy = has_calls_ ? other_copy_ : "",
+                    .given_up = origin_.end && original_may_run() ? original_.hosts : std::vector<HostId>{},
                     .taken_requests = taken_requests_};
     for (const Case& each : cases_) {
       result.risks.push_back(each.risk);

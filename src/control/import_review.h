@@ -33,7 +33,7 @@ struct Reviewed {
   bool may_repeat_calls = false;  // As may a VM that has been recovered by force.
   bool original_may_run = false;
   std::string other_copy;        // Why another VM of its line may make the same calls, if one may.
-  std::vector<HostId> given_up;  // May be running what a forced recovery gave up.
+  std::vector<HostId> given_up;  // May be running a deleted original, or what a recovery gave up.
   // Its guest has taken these and not answered. It goes on with them by itself, whatever their clients do.
   std::vector<RequestKey> taken_requests;
 };

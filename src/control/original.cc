@@ -46,7 +46,7 @@ void ask_hosts(Node& node, const VmRecord& record, VmId id, const Callback<Origi
   if (record.id != id)
     return done(Original{.fate = record.shows_deleted(id) ? Original::Fate::ended : Original::Fate::unknown});
   if (!record.goal.deleted) return ask_holder(node, record, done);
-  node.await_burial(record, [hosts = host_list(record.members), done](const Result<>& buried) {
+  node.await_burial(record, [hosts = record.hosts(), done](const Result<>& buried) {
     done(buried ? Original{.fate = Original::Fate::ended}
                 : Original{.fate = Original::Fate::deleted, .hosts = hosts});
   });

@@ -16,7 +16,7 @@ struct Original {
 
   Fate fate = Fate::unknown;
   std::optional<Generation> forced;  // It has had no forced recovery after this one.
-  std::string hosts;                 // Those that may be running it, if it is only deleted.
+  std::vector<HostId> hosts;         // Those that may be running it, if it is only deleted.
 
   // The rest is known only if its holder has answered.
   std::map<std::string, std::optional<Generation>> senders;  // That opened each outlet's stream.

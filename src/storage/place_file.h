@@ -16,6 +16,8 @@ struct FolderMark {
   uint64_t inode = 0;
   int64_t born_ns = 0;  // 0 if the file system keeps no birth times.
 
+  // The roots of two ext4 volumes that were made in the same second have one mark.
+  bool may_be_shared() const { return born_ns % std::nano::den == 0; }
   bool operator==(const FolderMark&) const = default;
 };
 
@@ -32,8 +34,7 @@ struct PlaceFile {
 std::optional<PlaceFile> decode_place(std::string_view bytes);
 // Nothing if the file is missing, or damaged beyond use.
 Result<std::optional<PlaceFile>> read_place(FileSystem& files);
-// Whether the file was written in another folder, and copied to this one. The folder's mark alone cannot
-// tell: the roots of two ext4 volumes that were made in the same second have the same.
+// Whether the file was written in another folder, and copied to this one.
 Result<bool> is_copied_place(FileSystem& files, const std::filesystem::path& folder);
 // Durably. It writes nothing if the file already has these very bytes.
 Result<> keep_place(FileSystem& files, const std::filesystem::path& folder, const PlaceFile& file);

@@ -57,7 +57,10 @@ Result<PlacedFolder> PlacedFolder::open(const fs::path& path, const HostId& host
     return fail(Errc::not_found, "{} holds the store of {}. Mount the volume of {}", path.native(),
                 found->file->host, host);
   }
-  if (found->file->folder != found->mark) {
+  const auto copied =
+      found->mark.may_be_shared() ? is_copied_place(*found->files, found->files->held_path()) : false;
+  KEEL_TRY(copied);
+  if (found->file->folder != found->mark || *copied) {
     return fail(Errc::not_found,
                 "{} holds a copy of a store. Mount the original's volume; or, to give the original up, run "
                 "`keeld adopt-disk --config FILE`",

@@ -11,6 +11,9 @@ both paid an HTTPS bank.
 lease has run out. Using its name again already waited for the same. Until then the copy needs `--replace --withdrawn` or `--beside-original`.
 Likewise, `--replace --withdrawn` is now refused while the original is in this cluster and can call a VM, which takes no credentials.
 
+A second tester (a model) then deleted such an original while its hosts were cut off, after which `--replace --withdrawn` passed, and a ledger booked
+each call twice. That replacement now fences the banks, but the copy stays held until the burial.
+
 **Cost.** Such a review takes 2 s more while those hosts are silent.
 
 **Test.** `test_a_deleted_original_has_not_ended_until_its_hosts_know` and `test_an_original_that_was_only_called_can_be_replaced` in

@@ -8,6 +8,8 @@
 
 **Fix.** The block copies what `data_dir` leads to, and keeps what an earlier move set aside.
 
+A second tester (a model) moved a store back onto an earlier copy, and `cp` merged the two. The block now stops if there is one.
+
 **Cost.** None.
 
 **Test.** `test_moving_a_store_a_second_time` in tests/test_runbook.py.
