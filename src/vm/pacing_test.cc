@@ -143,6 +143,17 @@ TEST_P(Pacing, GuestThatMostlySleepsIsCutSeldomButIsCut) {
   EXPECT_GT(now() - start, 1s);
 }
 
+TEST_P(Pacing, ShortWakesDoNotAddUpToACut) {
+  tell("tick", 500, 15);
+  Time latest = now();
+  Duration longest{};
+  vm->on_epoch = [&](const Epoch&) {
+    longest = std::max<Duration>(longest, now() - latest);
+    latest = now();
+  };
+  EXPECT_TRUE(vm->run_until([&] { return longest > 3s; }, 60s));
+}
+
 TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   start({.memory = 128 * MiB});
   ask("nothing");

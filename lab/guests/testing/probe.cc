@@ -165,6 +165,12 @@ const std::map<std::string, Number (*)(const Arguments&)> kCommands{
     return now.tv_sec * 1'000'000'000 + now.tv_nsec;
   }},
   {"sleep", [](auto& a) -> Number { return usleep(a[0] * 1000); }},
+  {"tick", [](auto& a) -> Number {  // Sleeps and runs by turns, for so many ms each, for ever.
+    for (;;) {
+      usleep(a[0] * 1000);
+      for (const int64_t end = keel_now() + a[1] * 1'000'000; keel_now() < end;) continue;
+    }
+  }},
   {"random", [](auto&) { Number value = 0; return getrandom(&value, sizeof value, 0) > 0 ? value : 0; }},
   {"syscall", [](auto& a) -> Number {
     const Number result = syscall(a[0], a[1], a[2], a[3], a[4], a[5], a[6]);

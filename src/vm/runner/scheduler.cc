@@ -11,6 +11,8 @@ constexpr Duration kLongestEpoch = 25ms;
 // A checkpoint costs three hosts far more than a few pages do, and a sleeping guest has no work to lose.
 constexpr Duration kLongestQuietEpoch = 5s;
 constexpr size_t kQuietEpochPages = 16;
+// Such a guest may also run for this part of the time that it sleeps. On a busy host, a few wakes take 25 ms.
+constexpr int kWakingShare = 8;
 // Outputs come in groups, such as a reply and the next swap, which are cheaper in one epoch.
 constexpr Duration kLinger = 100us;
 // After a cut, a busy guest runs for as long as that took, or kServingTurn times as long.
@@ -180,7 +182,10 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     if (parked) link.falls_asleep(now);
     link.sleep(seen, reasons, wake);
     if (parked) link.wakes(std::min(host_now(), until));
-    if (dozing) cut_due_ = std::min(cut_due_ + (host_now() - now), quiet_ends_);
+    if (dozing) {
+      const Duration slept = host_now() - now;
+      cut_due_ = std::min(cut_due_ + slept + slept / kWakingShare, quiet_ends_);
+    }
     if (!full) continue;
     const Duration held = host_now() - now;
     guest_.packer.guest_was_held(held);
