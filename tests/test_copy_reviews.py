@@ -113,7 +113,8 @@ def test_a_deleted_original_runs_until_its_hosts_know(start_cluster, program, tm
         cluster.keel("vm", "export", teller.name, tmp_path / "export")
         cluster.keel("vm", "import", "copy", tmp_path / "export", hosts=",".join(others))
         cluster.dev("partition", "h1", "h2")
-        assert cluster.call("DELETE", f"/v1/vms/{teller.name}", via=others, patience=20).status == 200
+        target = f"/v1/vms/{teller.name}?accept_loss=true"
+        assert cluster.call("DELETE", target, via=others, patience=20).status == 200
         cluster.wait_for_vm("copy", lambda vm: vm["protected"], via=others)
         for report in (accept(), accept("&replace=true&withdrawn=true")):
             assert report["held"] and report["original_may_run"]

@@ -16,5 +16,5 @@ each call twice. That replacement now fences the banks, but the copy stays held 
 
 **Cost.** Such a review takes 2 s more while those hosts are silent.
 
-**Test.** `test_a_deleted_original_has_not_ended_until_its_hosts_know` and `test_an_original_that_was_only_called_can_be_replaced` in
+**Test.** `test_a_deleted_original_runs_until_its_hosts_know` and `test_an_original_that_was_only_called_can_be_replaced` in
 tests/test_copy_reviews.py.
