@@ -1333,6 +1333,8 @@ components:
         lag_s: {type: number}
         checkpoint: {type: [integer, "null"], description: The latest that can be restored}
         base: {type: integer}
+        wish: {type: [integer, "null"], description: "Only in the answer to a request for a base: its number, or null if nothing was done"}
+        wish_met: {type: [integer, "null"], description: A base that began after this wish is in the store. Null if a host is too old to say}
         trouble: {type: string}
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
     Client: {type: string, pattern: "^(vm:)?[A-Za-z0-9][A-Za-z0-9._-]{0,62}$", description: "Only a VM can send under a name that begins with `vm:`"}
@@ -1397,6 +1399,7 @@ components:
               awaited: {type: boolean, description: "The program waits for this outlet, which is silent"}
         held_for_calls: {type: boolean, description: It is stopped until `accept` with `calls`}
         drill: {type: boolean}
+        unstarted: {type: [boolean, "null"], description: It is a drill or a copy that has never been started}
         backup: {$ref: "#/components/schemas/Backup"}
         owed_swaps: {type: integer}
         held: {type: boolean, description: It is stopped until its owed swaps are acknowledged}

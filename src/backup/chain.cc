@@ -27,6 +27,12 @@ void Chain::replace_base(uint64_t base) {
   if (base == base_ && !pass_) pass_ = Pass{};
 }
 
+void Chain::wish(uint64_t number) {
+  if (number <= wish_cut_) return;
+  replace_base(base_);
+  if (pass_->first == 0) pass_->wish = number;
+}
+
 void Chain::catch_up() {
   const PageSet folded = backlog_.take_folded();
   if (parent_) owed_.add(folded);  // A first object's pass has every page still to come.
@@ -66,6 +72,7 @@ Draft Chain::cut(const std::optional<PagesRead>& read, const Description& descri
   allowance_ -= std::min(allowance_, std::max<uint64_t>(draft.bytes, kLeastCost));
   if (pass_ && pass_->cursor.at_end() && owed_.empty()) {
     base_ = pass_->first;
+    wish_cut_ = std::max(wish_cut_, pass_->wish);
     allowance_ = std::max(kBaseEvery * pass_->bytes, kLeastAllowance);
     pass_.reset();
   }
@@ -82,7 +89,10 @@ Draft Chain::cut(const std::optional<PagesRead>& read, const Description& descri
 
 void Chain::stored(const ObjectName& name) {
   parent_ = name;
-  if (name.is_whole()) head_ = name.as_head();
+  if (!name.is_whole()) return;
+  head_ = name.as_head();
+  head_name_ = name.text();
+  wish_met_ = wish_cut_;
 }
 
 }  // namespace keel::backup

@@ -38,10 +38,14 @@ class Chain {
   Chain(Backlog& backlog, const PublicKey& key, const std::optional<ObjectName>& newest, uint64_t highest);
 
   const BackupHead& head() const { return head_; }
+  const std::string& head_name() const { return head_name_; }  // Empty unless this chain stored the head.
   const std::optional<ObjectName>& parent() const { return parent_; }
   uint64_t highest() const { return highest_; }
 
   void replace_base(uint64_t base);  // Unless that is under way, or done.
+  void wish(uint64_t number);  // As in BackupOrder. Call it until the wish is met, and not during a read.
+  uint64_t wish_met() const { return wish_met_; }
+  void describe_again() { described_.reset(); }
   bool has_base() const { return base_ != 0; }
   // Takes what the backlog has folded. Call it before any of the next four, and not during a read.
   void catch_up();
@@ -61,6 +65,7 @@ class Chain {
     uint64_t first = 0;  // The number of its first object.
     Cursor cursor;
     uint64_t bytes = 0;
+    uint64_t wish = 0;  // The latest from before its first object.
   };
 
   void count(const PagesRead& read);
@@ -70,9 +75,12 @@ class Chain {
   const std::string key_id_;
   uint64_t highest_;
   BackupHead head_;
+  std::string head_name_;
   std::optional<ObjectName> parent_;
   std::optional<Description> described_;
   uint64_t base_ = 0;
+  uint64_t wish_cut_ = 0;  // The base meets it, though its last object may not be stored yet.
+  uint64_t wish_met_ = 0;
   uint64_t allowance_ = 0;
   PageSet owed_;
   std::optional<Pass> pass_;

@@ -3,17 +3,25 @@
 #include <sstream>
 
 #include "backup/history.h"
+#include "storage/try.h"
 
 namespace keel::backup {
 namespace {
 
 // Whatever its labels are now, the VM may have been backed up once.
-Result<> mark_deleted(ObjectStore& store, const VmFolder& vm, int64_t time_ms) {
-  return History::open(store, vm).and_then([&](const History& history) -> Result<> {
-    const bool known = history.marked(Mark::Kind::began) || !history.listed().empty();
-    if (!known || history.marked(Mark::Kind::deleted)) return {};
-    return store.put(vm.text(), Mark{Mark::Kind::deleted, time_ms}.text(), "");
-  });
+Result<> mark_deleted(ObjectStore& store, const VmFolder& vm, const Deletion& deletion) {
+  const Result<History> history = History::open(store, vm);
+  KEEL_TRY(history);
+  if (!deletion.begun && !history->marked(Mark::Kind::began) && history->listed().empty()) return {};
+  Generation last = deletion.generation;
+  for (const StoredObject& object : history->listed()) {
+    if (deletion.replaced) last = std::max(last, object.position.generation);
+  }
+  const uint64_t highest = history->listed().empty() ? 0 : history->listed().front().number;
+  if (last)
+    KEEL_TRY(store.put(vm.text(), Mark{Mark::Kind::ended, deletion.time_ms, last, highest}.text(), ""));
+  if (history->marked(Mark::Kind::deleted)) return {};
+  return store.put(vm.text(), Mark{Mark::Kind::deleted, deletion.time_ms}.text(), "");
 }
 
 }  // namespace
@@ -21,20 +29,31 @@ Result<> mark_deleted(ObjectStore& store, const VmFolder& vm, int64_t time_ms) {
 Deletions::Deletions(const World& world, const std::string& saved, std::function<void(std::string)> save)
     : world_(world), save_(std::move(save)) {
   std::istringstream lines(saved);
-  int64_t time_ms = 0;
-  for (std::string folder; lines >> folder >> time_ms;) {
-    if (const std::optional<VmFolder> vm = VmFolder::parse(folder)) unmarked_[*vm] = time_ms;
+  Deletion next;
+  uint64_t number = 0;
+  for (std::string word; lines >> word >> number;) {
+    if (word == "generation") next.generation = {number};
+    if (word == "begun") next.begun = number != 0;
+    if (word == "replaced") next.replaced = number != 0;
+    next.time_ms = static_cast<int64_t>(number);
+    if (const std::optional<VmFolder> vm = VmFolder::parse(word)) unmarked_[*vm] = std::exchange(next, {});
   }
 }
 
-void Deletions::add(const VmFolder& vm, int64_t time_ms) {
-  if (unmarked_.try_emplace(vm, time_ms).second) save();
+void Deletions::add(const VmFolder& vm, const Deletion& deletion) {
+  if (!unmarked_.contains(vm) || unmarked_.at(vm).generation < deletion.generation) {
+    unmarked_[vm] = deletion;
+    save();
+  }
   step();
 }
 
+// Each line is a word and a number. 0.5.0 skips those that name no VM.
 void Deletions::save() const {
   std::string text;
-  for (const auto& [vm, time_ms] : unmarked_) text += fmt::format("{} {}\n", vm.text(), time_ms);
+  for (const auto& [vm, each] : unmarked_)
+    text += fmt::format("generation {}\nbegun {:d}\nreplaced {:d}\n{} {}\n", each.generation, each.begun,
+                        each.replaced, vm.text(), each.time_ms);
   save_(std::move(text));
 }
 
@@ -44,14 +63,14 @@ void Deletions::step() {
   const auto next = after != unmarked_.end() ? after : unmarked_.begin();
   last_tried_ = next->first;
   marking_ = true;
-  const auto then = lifetime_.guard([this](const Result<>& marked) {
+  const auto then = lifetime_.guard([this, generation = next->second.generation](const Result<>& marked) {
     marking_ = false;
     if (!marked) return void(not_before_ = world_.now() + kRetryAfter);
-    unmarked_.erase(last_tried_);
+    if (unmarked_.at(last_tried_).generation == generation) unmarked_.erase(last_tried_);
     save();
   });
-  world_.send([store = world_.store, vm = next->first, time_ms = next->second, then] {
-    return std::bind_front(then, mark_deleted(*store, vm, time_ms));
+  world_.send([store = world_.store, vm = next->first, deletion = next->second, then] {
+    return std::bind_front(then, mark_deleted(*store, vm, deletion));
   });
 }
 

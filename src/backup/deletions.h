@@ -7,12 +7,19 @@
 
 namespace keel::backup {
 
+struct Deletion {
+  int64_t time_ms = 0;
+  Generation generation;  // The VM had none above it. 0 in what 0.5.0 saved.
+  bool begun = false;     // Its backup had, though nothing may have reached the store yet.
+  bool replaced = false;  // A copy took its place, so all that the store has of it is over.
+};
+
 class Deletions {
  public:
   // `saved` is what an earlier life gave to `save`, or empty.
   Deletions(const World& world, const std::string& saved, std::function<void(std::string)> save);
 
-  void add(const VmFolder& vm, int64_t time_ms);
+  void add(const VmFolder& vm, const Deletion& deletion);
   void step();
 
  private:
@@ -20,7 +27,7 @@ class Deletions {
 
   const World& world_;
   const std::function<void(std::string)> save_;
-  std::map<VmFolder, int64_t> unmarked_;
+  std::map<VmFolder, Deletion> unmarked_;
   VmFolder last_tried_;  // They take turns, so that one which always fails holds up no other.
   bool marking_ = false;
   Time not_before_ = kLongAgo;

@@ -1,6 +1,8 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <fstream>
 #include <random>
@@ -8,6 +10,7 @@
 #include "backup/object.h"
 #include "backup/object_store.h"
 #include "os/descriptor.h"
+#include "storage/try.h"
 
 namespace keel::backup {
 namespace {
@@ -36,6 +39,7 @@ class FolderStore final : public ObjectStore {
   explicit FolderStore(fs::path root) : root_(std::move(root)) {}
 
   Result<> put(const std::string& folder, const std::string& name, std::string_view bytes) override {
+    KEEL_TRY(check_root());
     const fs::path place = root_ / folder;
     if (mkdir(place.c_str(), ACCESSPERMS) == 0 ? !sync_path(root_) : errno != EEXIST)
       return cannot("make", place);
@@ -64,17 +68,17 @@ class FolderStore final : public ObjectStore {
     return bytes;
   }
 
-  Result<> remove(const std::string& folder, std::span<const std::string> names) override {
+  Result<Removal> remove(const std::string& folder, std::span<const std::string> names) override {
     for (const std::string& name : names) {
       const fs::path path = root_ / folder / name;
       if (unlink(path.c_str()) != 0 && errno != ENOENT) return cannot("remove", path);
     }
-    return {};
+    return Removal::gone;
   }
 
   Result<Listing> list(const std::string& folder, const std::string& after, size_t most) override {
     const fs::path place = root_ / folder;
-    if (access(root_.c_str(), F_OK) != 0) return cannot("read", root_);
+    KEEL_TRY(check_root());
     if (access(place.c_str(), F_OK) != 0 && errno == ENOENT) return Listing{};
     return names_in(place).map([&](const std::vector<std::string>& names) {
       Listing listing;
@@ -89,10 +93,38 @@ class FolderStore final : public ObjectStore {
     });
   }
 
-  Result<std::vector<std::string>> folders() override { return names_in(root_); }
+  Result<bool> has(const std::string& folder, const std::set<std::string>& names) override {
+    KEEL_TRY(check_root());
+    for (const std::string& name : names) {
+      const fs::path path = root_ / folder / name;
+      if (access(path.c_str(), F_OK) == 0) continue;
+      return errno == ENOENT ? Result<bool>(false) : cannot("read", path);
+    }
+    return true;
+  }
+
+  Result<std::vector<std::string>> folders(const std::string& prefix) override {
+    return names_in(root_).map([&](std::vector<std::string> names) {
+      std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+      return names;
+    });
+  }
 
  private:
+  // A share that is unmounted leaves a bare folder, which would pass for an emptied store.
+  Result<> check_root() {
+    struct statx facts {};
+    if (statx(AT_FDCWD, root_.c_str(), 0, 0, &facts) != 0) return cannot("read", root_);
+    if ((facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+      was_mounted_ = true;
+    } else if (was_mounted_) {
+      return fail(Errc::io, "{} is no longer mounted", root_.string());
+    }
+    return {};
+  }
+
   const fs::path root_;
+  std::atomic<bool> was_mounted_ = false;
 };
 
 }  // namespace

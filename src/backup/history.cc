@@ -34,6 +34,8 @@ Result<> History::list_all() {
   return {};
 }
 
+void History::forget() { *this = History(*store_, vm_); }
+
 std::optional<int64_t> History::marked(Mark::Kind kind) const {
   std::optional<int64_t> earliest;
   for (const Mark& mark : marks_) {
@@ -42,17 +44,96 @@ std::optional<int64_t> History::marked(Mark::Kind kind) const {
   return earliest;
 }
 
-Result<std::optional<StoredObject>> History::at(int64_t time_ms) {
-  while (true) {
-    const StoredObject* best = nullptr;
-    for (const StoredObject& object : objects_) {
-      if (object.is_whole() && object.time_ms <= time_ms && (best == nullptr || object.rank() > best->rank()))
-        best = &object;
-    }
-    if (best != nullptr) return *best;
-    if (!more_) return std::nullopt;
-    KEEL_TRY(list_more());
+std::optional<int64_t> History::deleted_ms() const {
+  KEEL_ASSERT(!more_);
+  if (!marked(Mark::Kind::ended)) {
+    const std::optional<int64_t> time_ms = marked(Mark::Kind::deleted);
+    return time_ms && was_rebuilt_after(*time_ms) ? std::nullopt : time_ms;
   }
+  Generation last;
+  for (const StoredObject& object : objects_) last = std::max(last, object.position.generation);
+  std::vector<int64_t> times;
+  bool has_stopped = false;
+  for (const Mark& mark : marks_) {
+    if (mark.kind != Mark::Kind::ended || mark.generation < last) continue;
+    times.push_back(mark.time_ms);
+    // One more object may have been on its way.
+    has_stopped = has_stopped || objects_.empty() || objects_.front().number <= mark.highest + 1;
+  }
+  // Each host writes its own, and one may have had a wrong clock or heard late.
+  std::ranges::sort(times);
+  return has_stopped ? std::optional(times[times.size() / 2]) : std::nullopt;
+}
+
+// A mark of 0.5.0 names no generation, but that release's rebuild shows as a leap in them.
+bool History::was_rebuilt_after(int64_t time_ms) const {
+  constexpr uint64_t kLeastLeap = 100'000;
+  Generation before;
+  Generation after;
+  for (const StoredObject& object : objects_) {
+    Generation& last = object.time_ms <= time_ms ? before : after;
+    last = std::max(last, object.position.generation);
+  }
+  return after.value >= before.value + kLeastLeap;
+}
+
+std::optional<StoredObject> History::latest_with(const std::function<bool(const StoredObject&)>& fits) const {
+  const StoredObject* best = nullptr;
+  for (const StoredObject& object : objects_) {
+    if (object.is_whole() && fits(object) && (best == nullptr || object.rank() > best->rank()))
+      best = &object;
+  }
+  return best != nullptr ? std::optional(*best) : std::nullopt;
+}
+
+Result<std::optional<StoredObject>> History::near_top() {
+  while (more_ && std::ranges::none_of(objects_, &StoredObject::is_whole)) KEEL_TRY(list_more());
+  return latest_with([](const StoredObject&) { return true; });
+}
+
+// Its ancestors came before it, and so did all that their first one's sender found in the store.
+std::optional<uint64_t> History::first_dated_after(int64_t time_ms, const StoredObject& object) const {
+  std::optional<uint64_t> first;
+  uint64_t root = 0;
+  for (const StoredObject* each = &object; each != nullptr; each = parent_of(*each)) {
+    root = each->number;
+    if (each->time_ms > time_ms) first = root;
+  }
+  for (const StoredObject& each : objects_) {
+    if (each.number < root && each.time_ms > time_ms) first = each.number;
+  }
+  return first;
+}
+
+Result<Reading> History::read_time(int64_t time_ms, CheckpointNumber checkpoint) {
+  KEEL_TRY(list_all());
+  uint64_t below = UINT64_MAX;
+  const auto fits = [&](const StoredObject& object) {
+    return object.time_ms <= time_ms && object.position.number <= checkpoint && object.number < below;
+  };
+  const std::optional<StoredObject> latest = latest_with(fits);
+  std::optional<StoredObject> earliest = latest;
+  while (const auto first = earliest ? first_dated_after(time_ms, *earliest) : std::nullopt) {
+    below = *first;
+    earliest = latest_with(fits);
+  }
+  return Reading{earliest, latest};
+}
+
+Result<std::optional<StoredObject>> History::at(int64_t time_ms) {
+  return read_time(time_ms).map([](const Reading& reading) { return reading.earliest; });
+}
+
+std::vector<StoredObject> History::rivals_of(const StoredObject& instant, int64_t time_ms) const {
+  KEEL_ASSERT(!more_);
+  std::vector<StoredObject> rivals;
+  std::set<std::string> followed{instant.hash};
+  for (const StoredObject& object : objects_) {
+    if (!object.is_whole() || object.position != instant.position || object.time_ms > time_ms) continue;
+    if (!followed.contains(object.hash) && object.key_id == instant.key_id) rivals.push_back(object);
+    followed.insert(object.parent);
+  }
+  return rivals;
 }
 
 const StoredObject* History::parent_of(const StoredObject& object) const {
@@ -64,7 +145,7 @@ const StoredObject* History::parent_of(const StoredObject& object) const {
 
 Result<std::vector<StoredObject>> History::chain_to(const StoredObject& last) {
   KEEL_ASSERT(last.is_whole());
-  while (more_ && objects_.back().number >= last.base) KEEL_TRY(list_more());
+  while (more_ && (objects_.empty() || objects_.back().number >= last.base)) KEEL_TRY(list_more());
   std::vector<StoredObject> chain{last};
   while (chain.back().number != last.base) {
     const StoredObject* parent = parent_of(chain.back());
@@ -97,6 +178,7 @@ uint64_t History::first_needed_from(const StoredObject& instant) const {
   for (const StoredObject& object : objects_) {
     if (object.is_whole() && (object.number >= instant.number || object.rank() > instant.rank()))
       first = std::min(first, object.base);
+    if (object.rank() > instant.rank()) first = std::min(first, object.number);
   }
   const StoredObject* object = &objects_.front();
   for (; object != nullptr && !object->is_whole(); object = parent_of(*object))

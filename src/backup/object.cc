@@ -18,7 +18,7 @@ constexpr std::string_view kMagic = "keel backup 1\n";
 constexpr uint64_t kCountdownFrom = 999'999'999'999;
 constexpr size_t kHashBytes = 16;
 constexpr int kCompressionLevel = 1;
-constexpr std::array kMarkNames{"began", "deleted"};
+constexpr std::array kMarkNames{"began", "deleted", "ended"};
 
 // Each parser writes what it has read out again, and compares. So this need not report anything.
 template <class Number>
@@ -45,24 +45,35 @@ std::string context_of(const VmFolder& vm, const ObjectName& name) {
 }
 
 std::string encode(const Description& description) {
-  return json{{"memory_pages", description.sizes.memory_pages},
-              {"disk_pages", description.sizes.disk_pages},
-              {"key_pages", description.sizes.key_pages},
-              {"labels", description.labels},
-              {"prefer_site", description.prefer_site},
-              {"runs", description.runs},
-              {"hostnames", description.hostnames}}
-      .dump(-1, ' ', false, json::error_handler_t::replace);
+  json out{{"memory_pages", description.sizes.memory_pages},
+           {"disk_pages", description.sizes.disk_pages},
+           {"key_pages", description.sizes.key_pages},
+           {"labels", description.labels},
+           {"prefer_site", description.prefer_site},
+           {"runs", description.runs},
+           {"hostnames", description.hostnames},
+           {"edition", description.edition}};
+  if (description.namesakes) {
+    json& ids = out["namesakes"] = json::array();
+    for (const VmId id : *description.namesakes) ids.push_back(to_hex(id.value));
+  }
+  return out.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 Result<Description> decode_description(std::string_view text) {
   try {
     const json in = json::parse(text);
-    return Description{.sizes = {in.at("memory_pages"), in.at("disk_pages"), in.at("key_pages")},
-                       .labels = in.at("labels"),
-                       .prefer_site = in.at("prefer_site"),
-                       .runs = in.at("runs"),
-                       .hostnames = in.at("hostnames")};
+    Description description{.sizes = {in.at("memory_pages"), in.at("disk_pages"), in.at("key_pages")},
+                            .labels = in.at("labels"),
+                            .prefer_site = in.at("prefer_site"),
+                            .runs = in.at("runs"),
+                            .hostnames = in.at("hostnames"),
+                            .edition = in.value("edition", "")};
+    if (!in.contains("namesakes")) return description;
+    description.namesakes.emplace();
+    for (const json& id : in.at("namesakes"))
+      description.namesakes->insert(VmId{number_in<uint64_t>(id.get<std::string>(), 16)});
+    return description;
   } catch (const json::exception& error) {
     return fail(Errc::corrupt, "{}", error.what());
   }
@@ -151,15 +162,20 @@ std::string ObjectName::text_before_hash() const {
 std::string ObjectName::text() const { return text_before_hash() + hash; }
 
 std::optional<Mark> Mark::parse(std::string_view text) {
-  const auto time_ms = number_in<int64_t>(text.substr(text.rfind('-') + 1));
-  for (const Kind kind : {Kind::began, Kind::deleted}) {
-    if (const Mark mark{kind, time_ms}; mark.text() == text) return mark;
+  std::vector<std::string> fields = fields_of(text);
+  fields.resize(5);
+  const auto time_ms = number_in<int64_t>(fields[2]);
+  const Generation generation{number_in<uint64_t>(fields[3])};
+  for (const Kind kind : {Kind::began, Kind::deleted, Kind::ended}) {
+    if (const Mark mark{kind, time_ms, generation, number_in<uint64_t>(fields[4])}; mark.text() == text)
+      return mark;
   }
   return std::nullopt;
 }
 
 std::string Mark::text() const {
-  return fmt::format("0-{}-{}", kMarkNames.at(static_cast<size_t>(kind)), time_ms);
+  return fmt::format("0-{}-{}", kMarkNames.at(static_cast<size_t>(kind)), time_ms) +
+         (kind == Kind::ended ? fmt::format("-{}-{}", generation, highest) : "");
 }
 
 std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "backup/keys.h"
 #include "protocol/wire/backups.h"
@@ -24,15 +25,24 @@ struct VmFolder {
   auto operator<=>(const VmFolder&) const = default;
 };
 
+using Hostnames = std::map<std::string, nlohmann::json>;  // With their settings, as the API takes them.
+
 // What a restore needs beside the VM's images. Every object has it.
 struct Description {
   ImageSizes sizes;
   std::map<std::string, std::string> labels;
   std::string prefer_site;
   bool runs = true;
-  std::map<std::string, nlohmann::json> hostnames;  // With their settings, as the API takes them.
+  Hostnames hostnames;
 
-  bool operator==(const Description&) const = default;
+  // The rest is what the sender knew, and is no part of the VM. Objects of 0.5.0 lack it.
+  std::string edition;                      // A later description of the VM sorts higher.
+  std::optional<std::set<VmId>> namesakes;  // The other VMs that had had its name.
+
+  bool operator==(const Description& other) const {
+    return std::tie(sizes, labels, prefer_site, runs, hostnames) ==
+           std::tie(other.sizes, other.labels, other.prefer_site, other.runs, other.hostnames);
+  }
 };
 
 // It says all that a host needs to go on from the object, so a host never has to read one.
@@ -59,13 +69,16 @@ struct ObjectName {
 
 // An empty object, whose name sorts before any ObjectName.
 struct Mark {
-  enum class Kind : uint8_t { began, deleted };
+  enum class Kind : uint8_t { began, deleted, ended };  // 0.5.0 has the first two.
 
   static std::optional<Mark> parse(std::string_view text);
   std::string text() const;
 
   Kind kind{};
   int64_t time_ms = 0;
+  // For `ended`: how far the VM and its objects had come when the mark's writer stopped sending.
+  Generation generation;
+  uint64_t highest = 0;
 };
 
 struct Contents {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,9 @@ struct Listing {
   bool more = false;
 };
 
+// A bucket with versioning, which object lock needs, only hides an object and keeps its bytes.
+enum class Removal : uint8_t { gone, hidden };
+
 // For many threads at once. Each call blocks.
 class ObjectStore {
  public:
@@ -30,20 +34,22 @@ class ObjectStore {
   // a repeat changes nothing.
   virtual Result<> put(const std::string& folder, const std::string& name, std::string_view bytes) = 0;
   virtual Result<std::string> get(const std::string& folder, const std::string& name) = 0;  // Or not_found.
-  virtual Result<> remove(const std::string& folder, std::span<const std::string> names) = 0;
+  virtual Result<Removal> remove(const std::string& folder, std::span<const std::string> names) = 0;
   // At most `most` of the names above `after`.
   virtual Result<Listing> list(const std::string& folder, const std::string& after, size_t most) = 0;
-  virtual Result<std::vector<std::string>> folders() = 0;
+  // Whether it has them all. This takes no right to read objects.
+  virtual Result<bool> has(const std::string& folder, const std::set<std::string>& names) = 0;
+  virtual Result<std::vector<std::string>> folders(const std::string& prefix) = 0;
   // Calls that are under way fail soon, where that can be had.
   virtual void abandon() {}
 };
 
-// Neither touches the store.
+// Neither touches the store. A bucket repeats a request up to `repeats` times after errors that may pass.
 std::shared_ptr<ObjectStore> open_folder(std::filesystem::path root);
-Result<std::shared_ptr<ObjectStore>> open_bucket(const Location& location);
+Result<std::shared_ptr<ObjectStore>> open_bucket(const Location& location, int repeats);
 
-inline Result<std::shared_ptr<ObjectStore>> open_store(const Location& location) {
-  return location.is_url() ? open_bucket(location) : open_folder(location.store);
+inline Result<std::shared_ptr<ObjectStore>> open_store(const Location& location, int repeats = 0) {
+  return location.is_url() ? open_bucket(location, repeats) : open_folder(location.store);
 }
 
 }  // namespace keel::backup

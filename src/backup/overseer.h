@@ -4,7 +4,9 @@
 // The other hosts follow its orders here too, so that the lag goes on from where it was after a failover.
 #pragma once
 
+#include "backup/lag.h"
 #include "backup/world.h"
+#include "base/lifetime.h"
 
 namespace keel::backup {
 
@@ -17,7 +19,7 @@ class Overseer {
   void see(const Look& look);
   void on(const BackupOrders& orders);
   void on(const HostId& from, const BackupReports& reports);
-  void replace_base(VmId vm, uint64_t base);
+  void replace_base(VmId vm, uint64_t wish);  // As in BackupOrder.
 
   struct Round {
     std::map<HostId, BackupOrders> orders;
@@ -27,29 +29,44 @@ class Overseer {
 
  private:
   struct Heard {
+    int64_t clock_ms(Time now) const { return report.time_ms + (now - at) / 1ms; }
+
     Time at;
     BackupReport report;
   };
 
+  // Whether this host finds a sender's objects in its own store. One host's share may not be mounted.
+  struct Check {
+    enum class State : uint8_t { passed, under_way, failed };
+
+    State state = State::passed;
+    std::pair<HostId, uint64_t> of;  // A sender and a base. The sender itself confirms what follows that.
+    std::optional<Time> failing_since;
+  };
+
   struct Vm {
-    Position position;  // Of this host's replica.
+    VmFolder folder;
     Revision revision = 0;
     BackupOrder order;
-    int64_t complete_ms = 0;  // The store has all that had been committed by then.
-    int64_t first_seen_ms = 0;
+    Lag lag;
+    Check check;
+    std::optional<Time> first_offered_at;  // When any host was first fit to send.
     Time sender_fit_at = kLongAgo;
     std::map<HostId, Heard> heard;
 
-    bool is_complete() const;
     bool can_go_on(const HostId& host) const;  // With no new base.
   };
 
   void choose_sender(Vm& vm, const VmStatus& status) const;
-  BackupStatus status_of(const Vm& vm) const;
+  void check_store(Vm& vm, const std::string& object);
+  int64_t agreed_time_ms(const Vm& vm) const;
+  BackupStatus status_of(Vm& vm) const;
 
   const World& world_;
   std::map<VmId, Vm> vms_;
-  int64_t time_ms_ = 0;
+  std::optional<Time> looked_at_;
+  int64_t time_ms_ = 0;  // Of that look.
+  Lifetime lifetime_;
 };
 
 }  // namespace keel::backup

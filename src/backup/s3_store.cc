@@ -7,6 +7,7 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <mutex>
 #include <pugixml.hpp>
+#include <thread>
 
 #include "backup/object.h"
 #include "backup/object_store.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr long kConnectSeconds = 3;
 constexpr long kSilentSeconds = 15;
 constexpr size_t kMostListed = 1000;
+constexpr Duration kFirstPause = 100ms;  // Before a repeat. Each further one is twice as long.
 
 using Handle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
 using Query = std::map<std::string, std::string>;
@@ -75,7 +77,8 @@ int is_abandoned(const std::atomic<bool>* abandoned, curl_off_t, curl_off_t, cur
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(Location location, Bucket bucket) : location_(std::move(location)), bucket_(std::move(bucket)) {}
+  S3Store(Location location, Bucket bucket, int repeats)
+      : location_(std::move(location)), bucket_(std::move(bucket)), repeats_(repeats) {}
 
   Result<> put(const std::string& folder, const std::string& name, std::string_view bytes) override {
     return call({.method = "PUT", .key = key_of(folder, name), .body = bytes}).map([](const auto&) {});
@@ -85,17 +88,18 @@ class S3Store final : public ObjectStore {
     return call({.key = key_of(folder, name)});
   }
 
-  Result<> remove(const std::string& folder, std::span<const std::string> names) override {
+  Result<Removal> remove(const std::string& folder, std::span<const std::string> names) override {
     // No name has a character that XML would need escaped.
-    std::string body = "<Delete><Quiet>true</Quiet>";
+    std::string body = "<Delete>";
     for (const std::string& name : names) body += "<Object><Key>" + key_of(folder, name) + "</Key></Object>";
     body += "</Delete>";
     const Result<std::string> answer = call({.method = "POST", .query = {{"delete", ""}}, .body = body});
     if (!answer) return pass_on(answer);
     pugi::xml_document document;
     document.load_buffer(answer->data(), answer->size());
+    if (!document.child("DeleteResult")) return is_no_bucket();
     const pugi::xml_node error = document.select_node("//Error").node();
-    if (!error) return {};
+    if (!error) return document.select_node("//DeleteMarker[.='true']") ? Removal::hidden : Removal::gone;
     return fail(Errc::forbidden, "{} did not remove {:.300}: {:.64}", bucket_.url,
                 std::string_view(error.child_value("Key")), std::string_view(error.child_value("Code")));
   }
@@ -121,7 +125,23 @@ class S3Store final : public ObjectStore {
     });
   }
 
-  Result<std::vector<std::string>> folders() override {
+  Result<bool> has(const std::string& folder, const std::set<std::string>& names) override {
+    constexpr size_t kNeighbours = 4;  // So one listing mostly shows an object and its parent.
+    Listing near;
+    const auto shows = [&](const std::string& name) {
+      return std::ranges::count(near.entries, name, &Listing::Entry::name) > 0;
+    };
+    for (const std::string& name : names) {
+      if (shows(name)) continue;
+      Result<Listing> listed = list(folder, name.substr(0, name.size() - 1), kNeighbours);
+      if (!listed) return pass_on(listed);
+      near = std::move(*listed);
+      if (!shows(name)) return false;
+    }
+    return true;
+  }
+
+  Result<std::vector<std::string>> folders(const std::string& prefix) override {
     std::vector<std::string> names;
     const auto take = [&](const pugi::xml_node& page, bool /*more*/) {
       for (const pugi::xml_node& entry : page.children("CommonPrefixes")) {
@@ -131,7 +151,9 @@ class S3Store final : public ObjectStore {
       }
       return true;
     };
-    return each_page({{"prefix", bucket_.prefix}, {"delimiter", "/"}}, take).map([&] { return names; });
+    return each_page({{"prefix", bucket_.prefix + prefix}, {"delimiter", "/"}}, take).map([&] {
+      return names;
+    });
   }
 
   void abandon() override { abandoned_ = true; }
@@ -139,6 +161,10 @@ class S3Store final : public ObjectStore {
  private:
   std::string key_of(const std::string& folder, const std::string& name) const {
     return bucket_.prefix + folder + '/' + name;
+  }
+
+  tl::unexpected<Error> is_no_bucket() const {
+    return fail(Errc::io, "{} does not answer as an S3 bucket does", bucket_.url);
   }
 
   // `take` says whether it wants another.
@@ -153,7 +179,7 @@ class S3Store final : public ObjectStore {
       const bool more = page.child("IsTruncated").text().as_bool();
       const std::string token = page.child_value("NextContinuationToken");
       if (!parsed || !page || (more && token == std::exchange(query["continuation-token"], token)))
-        return fail(Errc::io, "{} does not answer as an S3 bucket does", bucket_.url);
+        return is_no_bucket();
       if (!take(page, more) || !more) return {};
     }
   }
@@ -167,7 +193,16 @@ class S3Store final : public ObjectStore {
     return handle;
   }
 
+  // Every request here is safe to repeat.
   Result<std::string> call(const Request& request) {
+    for (int repeated = 0;; ++repeated) {
+      Result<std::string> body = call_once(request);
+      if (body || body.error().code != Errc::unavailable || repeated == repeats_ || abandoned_) return body;
+      std::this_thread::sleep_for(kFirstPause * (1 << repeated));
+    }
+  }
+
+  Result<std::string> call_once(const Request& request) {
     // Read each time, so that they can be replaced while a host runs.
     const Result<Credentials> credentials = Credentials::read(*location_.credentials);
     if (!credentials) return pass_on(credentials);
@@ -219,25 +254,30 @@ class S3Store final : public ObjectStore {
     }
     long status = 0;
     curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
-    if (status / 100 != 2) return refusal(request, status, body);
+    // An error that comes after the headers have left has the status 200. No object begins as XML does.
+    pugi::xml_document document;
+    if (const size_t first = body.find_first_not_of(" \t\r\n"); first < body.size() && body[first] == '<')
+      document.load_buffer(body.data(), body.size());
+    const pugi::xml_node error = document.child("Error");
+    if (status / 100 != 2 || error) return refusal(request, status, error);
     return body;
   }
 
-  tl::unexpected<Error> refusal(const Request& request, long status, const std::string& body) const {
-    pugi::xml_document document;
-    document.load_buffer(body.data(), body.size());
-    const pugi::xml_node error = document.child("Error");
+  tl::unexpected<Error> refusal(const Request& request, long status, const pugi::xml_node& error) const {
     const std::string_view name = error.child_value("Code");
-    const Errc code = name == "NoSuchKey"              ? Errc::not_found
-                      : status == 403                  ? Errc::forbidden
-                      : status == 429 || status >= 500 ? Errc::unavailable
-                                                       : Errc::io;
+    const bool may_pass = status / 100 == 2 || status == 408 || status == 429 || status >= 500 ||
+                          name == "RequestTimeout" || name == "OperationAborted";
+    const Errc code = name == "NoSuchKey" ? Errc::not_found
+                      : status == 403     ? Errc::forbidden
+                      : may_pass          ? Errc::unavailable
+                                          : Errc::io;
     return fail(code, "{} answered a {} with {} {:.64}: {:.200}", bucket_.url, request.method, status, name,
                 std::string_view(error.child_value("Message")));
   }
 
   const Location location_;
   const Bucket bucket_;
+  const int repeats_;
   std::atomic<bool> abandoned_ = false;
   std::mutex mutex_;
   std::vector<Handle> spare_;
@@ -245,13 +285,13 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-Result<std::shared_ptr<ObjectStore>> open_bucket(const Location& location) {
+Result<std::shared_ptr<ObjectStore>> open_bucket(const Location& location, int repeats) {
   const Result<Bucket> bucket = Bucket::parse(location.store);
   if (!bucket) return reword(bucket.error(), "the store {}", bucket.error().message);
   if (!location.credentials) return fail(Errc::invalid, "a bucket needs a file of credentials");
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   KEEL_ASSERT(started == CURLE_OK);
-  return std::make_shared<S3Store>(location, *bucket);
+  return std::make_shared<S3Store>(location, *bucket, repeats);
 }
 
 }  // namespace keel::backup

@@ -11,6 +11,7 @@ constexpr Duration kSavedUp = 500ms;  // How much unused rate of reading is kept
 }  // namespace
 
 void Sender::see(const Look& look) {
+  time_ms_ = look.time_ms;
   for (const auto& [vm, previous, checkpoint] : look.applied)
     vms_.try_emplace(vm, world_, previous).first->second.applied(previous, checkpoint);
   decltype(vms_) seen;
@@ -70,7 +71,7 @@ void Sender::step() {
 std::map<HostId, BackupReports> Sender::reports() const {
   std::map<HostId, BackupReports> all;
   for (const auto& [id, vm] : vms_) {
-    if (vm.source().usable()) all[vm.source().holder].reports.push_back(vm.report());
+    if (vm.source().usable()) all[vm.source().holder].reports.emplace_back(vm.report()).time_ms = time_ms_;
   }
   return all;
 }

@@ -14,6 +14,7 @@ class Sender {
   void step();  // After each job.
 
   std::map<HostId, BackupReports> reports() const;  // By holder.
+  bool has_begun(VmId vm) const { return vms_.contains(vm) && vms_.at(vm).has_begun(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -21,6 +22,7 @@ class Sender {
 
   const World& world_;
   std::map<VmId, VmSender> vms_;
+  int64_t time_ms_ = 0;  // Of the latest look.
   Time next_read_at_ = kLongAgo;
   uint64_t sent_bytes_ = 0;
 };

@@ -137,6 +137,84 @@ TEST(Sending, MakesNewBasesWithoutFallingBehindAndTheyNeedNothingEarlier) {
   expect_caught_up(fleet);
 }
 
+TEST(Sending, RepeatsAnObjectThatTheStoreConfirmedAndDropped) {
+  Fleet fleet;
+  fleet.run(30s, true);
+  fleet.store->drops_next_put = true;
+  fleet.run(20s, true);
+  expect_caught_up(fleet);
+  EXPECT_EQ(fresh_starts(fleet), 1);
+}
+
+TEST(Sending, ReportsASenderWithAnotherStoreAndMendsTheRealOneEvenForAnIdleVm) {
+  Fleet fleet;
+  fleet.run(30s, true);
+  const size_t stray = fleet.sender();
+  fleet.give_own_store(stray);
+  fleet.run(60s, true);
+  fleet.run(20s, false);
+  EXPECT_GT(fleet.status.lag, 10s);
+  EXPECT_THAT(fleet.status.trouble, HasSubstr("the same store"));
+  fleet.give_shared_store(stray);
+  expect_caught_up(fleet);
+}
+
+TEST(Sending, NeverGoesOnFromAChainWithAHole) {
+  Fleet fleet;
+  fleet.run(30s, true);
+  fleet.store->objects.erase(fleet.history().listed().back().text());
+  fleet.crash(fleet.sender());
+  expect_caught_up(fleet);
+}
+
+TEST(Sending, MeetsAWishOnlyWithABaseThatBeganAfterIt) {
+  for (uint64_t steps = 0; steps < 30; ++steps) {
+    Fleet fleet(steps);
+    fleet.run(30s, true);
+    fleet.replace_base();
+    fleet.run(steps * Fleet::kStep, true);
+    const uint64_t highest = fleet.history().listed().front().number;
+    fleet.replace_base();
+    for (int step = 0; step < 400 && fleet.status.wish_met != fleet.wishes; ++step)
+      fleet.run(Fleet::kStep, true);
+    ASSERT_EQ(fleet.status.wish_met, fleet.wishes) << steps;
+    EXPECT_GT(latest(fleet).base, highest) << steps;
+  }
+}
+
+TEST(Sending, ShowsItsLagAndDatesItsObjectsWhicheverClockIsWrong) {
+  for (const Duration skew : {Duration(-1h), Duration(1h)}) {
+    for (size_t host = 0; host < 3; ++host) {
+      Fleet fleet;
+      fleet.run(30s, true);
+      fleet.skew_clock(host, skew);
+      fleet.run(30s, true);
+      EXPECT_LE(std::abs(fleet.now_ms() - latest(fleet).time_ms), 10'000) << host;
+      EXPECT_LE(fleet.status.lag, 10s) << host;
+      fleet.store->down = true;
+      fleet.run(60s, true);
+      EXPECT_GE(fleet.status.lag, 59s) << host;
+      EXPECT_LE(fleet.status.lag, 70s) << host;
+    }
+  }
+}
+
+TEST(Sending, KeepsWithinTenSecondsWhenItsSenderStalls) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    Fleet fleet(seed);
+    fleet.run(30s + seed * Fleet::kStep, true);
+    fleet.stall(fleet.sender());
+    EXPECT_LE(longest_lag(fleet, 30s), 10s) << seed;
+  }
+}
+
+TEST(Sending, EndsABaseInAStoreThatRefusesEveryOtherWrite) {
+  Fleet fleet;
+  fleet.store->refuses_one_put_in = 2;
+  expect_caught_up(fleet);
+  EXPECT_EQ(fresh_starts(fleet), 1);
+}
+
 void strike(Fleet& fleet) {
   const size_t host = fleet.below(3);
   switch (fleet.below(12)) {
@@ -212,16 +290,29 @@ TEST(Deletions, OutlastTheHostsLifeAndTheStoresOutage) {
   const World world{.store = store, .now = [] { return Time(); }, .send = [](const Job& job) { job()(); }};
   std::string saved;
   const auto save = [&](std::string text) { saved = std::move(text); };
-  Deletions(world, saved, save).add(Fleet::kVm, 5);
+  Deletions(world, saved, save).add(Fleet::kVm, {5, {1}});
   EXPECT_TRUE(store->objects.empty()) << "it was never backed up";
 
   store->objects[Mark{Mark::Kind::began, 1}.text()];
   store->down = true;
-  Deletions(world, saved, save).add(Fleet::kVm, 5);
+  Deletions(world, saved, save).add(Fleet::kVm, {5, {1}});
   store->down = false;
   Deletions(world, saved, save).step();
   EXPECT_EQ(History::open(*store, Fleet::kVm)->marked(Mark::Kind::deleted), 5);
   EXPECT_EQ(saved, "");
+}
+
+TEST(Deletions, AreMarkedWhileAVmsFirstObjectIsOnItsWay) {
+  const auto store = std::make_shared<testing::MemoryStore>();
+  const World world{.store = store, .now = [] { return Time(); }, .send = [](const Job& job) { job()(); }};
+  std::string saved;
+  const auto save = [&](std::string text) { saved = std::move(text); };
+  store->down = true;
+  Deletions(world, saved, save).add(Fleet::kVm, {.time_ms = 5, .generation = {3}, .begun = true});
+  store->down = false;
+  Deletions(world, saved, save).step();
+  EXPECT_TRUE(store->objects.contains("0-deleted-5"));
+  EXPECT_TRUE(store->objects.contains("0-ended-5-3-0"));
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ class MemoryStore final : public ObjectStore {
  public:
   Result<> put(const std::string&, const std::string& name, std::string_view bytes) override {
     if (down && !takes_without_answer) return refusal();
+    if (std::exchange(drops_next_put, false)) return {};
+    if (refuses_one_put_in != 0 && ++puts_asked % refuses_one_put_in == 0) return refusal();
     KEEL_ASSERT(objects.try_emplace(name, bytes).first->second == bytes);
     ++puts;
     return down ? refusal() : Result<>();
@@ -27,7 +29,7 @@ class MemoryStore final : public ObjectStore {
     return objects.at(name);
   }
 
-  Result<> remove(const std::string&, std::span<const std::string>) override { return refusal(); }
+  Result<Removal> remove(const std::string&, std::span<const std::string>) override { return refusal(); }
 
   Result<Listing> list(const std::string&, const std::string& after, size_t most) override {
     if (down) return refusal();
@@ -39,11 +41,22 @@ class MemoryStore final : public ObjectStore {
     return listing;
   }
 
-  Result<std::vector<std::string>> folders() override { return refusal(); }
+  Result<bool> has(const std::string&, const std::set<std::string>& names) override {
+    if (down) return refusal();
+    return std::ranges::all_of(names, [this](const std::string& name) { return objects.contains(name); });
+  }
+
+  Result<std::vector<std::string>> folders(const std::string&) override {
+    if (down) return refusal();
+    return {};
+  }
 
   std::map<std::string, std::string> objects;  // Of the one VM.
   bool down = false;
   bool takes_without_answer = false;  // While it is down.
+  bool drops_next_put = false;        // And confirms it.
+  size_t refuses_one_put_in = 0;
+  size_t puts_asked = 0;
   size_t puts = 0;
 
  private:
@@ -170,7 +183,12 @@ class Fleet {
     hosts_[index].world.store = dead;
   }
 
-  void replace_base() { hosts_[holder_].overseer->replace_base(kVm.id, status.head.base); }
+  void give_own_store(size_t index) { hosts_[index].world.store = std::make_shared<MemoryStore>(); }
+  void give_shared_store(size_t index) { hosts_[index].world.store = store; }
+  void skew_clock(size_t index, Duration skew) { hosts_[index].skew = skew; }
+  void stall(size_t index) { hosts_[index].stalled = true; }  // None of its jobs ends.
+
+  void replace_base() { hosts_[holder_].overseer->replace_base(kVm.id, ++wishes); }
   size_t holder() const { return holder_; }
   size_t sender() const { return status.sender.value.back() - '0'; }
   Position last() const { return log_.back().position; }
@@ -205,6 +223,7 @@ class Fleet {
   Description description{.sizes = {kPages, kPages}};
   size_t most_backlog_bytes = 256 * KiB;  // This and `key` are for hosts that start from now on.
   size_t messages_lost_in_ten = 0;
+  uint64_t wishes = 0;
   BackupStatus status;
 
  private:
@@ -213,6 +232,8 @@ class Fleet {
     Images images;
     Position at;
     uint64_t edition = 0;
+    Duration skew{};
+    bool stalled = false;
     std::vector<Look::Applied> applied;
     World world;
     std::optional<Sender> sender;
@@ -268,7 +289,7 @@ class Fleet {
                                host.at, true,     {{}, host.edition}};
     const Look look{
         now_ + 1ns,
-        now_ms(),
+        now_ms() + host.skew / 1ms,
         std::exchange(host.applied, {}),
         {{images, std::make_shared<Reader>(*this, host), hosts_[holder_].world.self, 0, description}}};
     host.sender->see(look);
@@ -292,7 +313,7 @@ class Fleet {
   }
 
   void do_a_job(Host& host) {
-    if (!host.up || host.jobs.empty()) return;
+    if (!host.up || host.stalled || host.jobs.empty()) return;
     std::swap(host.jobs[below(host.jobs.size())], host.jobs.back());
     const std::function<void()> job = std::move(host.jobs.back());
     host.jobs.pop_back();

@@ -1,6 +1,7 @@
 #include "backup/vm_sender.h"
 
 #include "backup/history.h"
+#include "protocol/wire/reasons.h"
 #include "storage/try.h"
 
 namespace keel::backup {
@@ -8,33 +9,45 @@ namespace {
 
 // A sender outlasts its holder for long enough to send the last commits of a VM that is paused.
 constexpr Duration kOrderLasts = 10s;
-constexpr Duration kOverdue = 5s;
+// A step that takes longer calls for another sender. With a batch, a report and an order, that is under 10 s.
+constexpr Duration kOverdue = 2s;
+// No batch is waited for while pages are being sent, and another sender would have to begin them again.
+constexpr Duration kOverdueWithPages = kOverdue + VmSender::kBatchEvery;
 
-struct Tip {
-  std::optional<ObjectName> newest;
-  uint64_t highest = 0;
-};
-
-Result<Tip> find_tip(ObjectStore& store, const VmFolder& vm, int64_t time_ms) {
+// `began_ms` is for a VM that has had no backup, as far as its hosts know.
+Result<Tip> find_tip(ObjectStore& store, const VmFolder& vm, std::optional<int64_t> began_ms) {
   Result<History> history = History::open(store, vm);
   KEEL_TRY(history);
-  if (history->listed().empty() && !history->marked(Mark::Kind::began))
-    KEEL_TRY(store.put(vm.text(), Mark{Mark::Kind::began, time_ms}.text(), ""));
-  return history->at(kEndOfTime).map([&](const std::optional<StoredObject>& newest) {
-    return Tip{newest, history->listed().empty() ? 0 : history->listed().front().number};
-  });
+  if (began_ms && history->listed().empty() && !history->marked(Mark::Kind::began))
+    KEEL_TRY(store.put(vm.text(), Mark{Mark::Kind::began, *began_ms}.text(), ""));
+  Tip tip{.highest = history->listed().empty() ? 0 : history->listed().front().number};
+  const Result<std::optional<StoredObject>> newest = history->near_top();
+  KEEL_TRY(newest);
+  if (*newest) {
+    const auto chain = history->chain_to(**newest);
+    if (!chain && !chain.error().is(reason::kObjectMissing)) return pass_on(chain);
+    if (chain) tip.newest = **newest;
+  }
+  const Result<std::vector<std::string>> folders = store.folders(vm.name + '.');
+  KEEL_TRY(folders);
+  for (const std::string& folder : *folders) {
+    const std::optional<VmFolder> other = VmFolder::parse(folder);
+    if (other && other->name == vm.name && other->id != vm.id) tip.namesakes.insert(other->id);
+  }
+  return tip;
 }
 
-// By a listing, since a host need not be allowed to read objects.
-Result<bool> has_object(ObjectStore& store, const VmFolder& vm, const ObjectName& name) {
-  const std::string text = name.text();
-  return store.list(vm.text(), text.substr(0, text.size() - 1), 1).map([&](const Listing& next) {
-    return !next.entries.empty() && next.entries.front().name == text;
-  });
-}
-
-bool is_later(Position one, Position other) {
-  return std::tie(one.generation, one.number) > std::tie(other.generation, other.number);
+// False if the store lacks the parent, so that the object is of no use there. A store's word is not taken,
+// since it may have been emptied or replaced, or may have confirmed what it did not keep.
+Result<bool> put_after(ObjectStore& store, const VmFolder& vm, const std::optional<ObjectName>& parent,
+                       const ObjectName& name, std::string_view bytes) {
+  KEEL_TRY(store.put(vm.text(), name.text(), bytes));
+  if (Result<bool> both = store.has(vm.text(), {name.text(), parent.value_or(name).text()});
+      both.value_or(true))
+    return both;
+  if (Result<bool> found = parent ? store.has(vm.text(), {parent->text()}) : true; !found.value_or(false))
+    return found;
+  return fail(Errc::io, "the store took an object, and does not have it");
 }
 
 }  // namespace
@@ -49,7 +62,9 @@ void VmSender::applied(Position previous, const Checkpoint& checkpoint) {
 
 void VmSender::see(Source source, Time at, int64_t time_ms) {
   source_ = std::move(source);
-  time_ms_ = time_ms;
+  looked_at_ = at;
+  // A prune would drop too soon what a slow clock has dated. A late order can only make this one too early.
+  time_ms_ = order_.time_ms != 0 ? std::max(time_ms, order_.time_ms + (at - ordered_at_) / 1ms) : time_ms;
   if (source_.images.applying != backlog_.last()) {
     drop_chain();
     backlog_ = Backlog(source_.images.applying);
@@ -57,17 +72,19 @@ void VmSender::see(Source source, Time at, int64_t time_ms) {
   if (stage_ != Stage::awaiting_look || at <= entered_at_) return;
   if (source_.usable() && source_.images.edition == images_read_.edition)
     return cut(std::exchange(read_, {}));
-  enter(Stage::idle);
+  made_progress();
 }
 
 void VmSender::on(const BackupOrder& order) {
   if (order.generation < order_.generation && world_.now() < ordered_at_ + kOrderLasts) return;
   order_ = order;
   ordered_at_ = world_.now();
+  has_begun_ = has_begun_ || order.sender;
   // Until another host has got further, a dismissed sender keeps its place, and may be called on again.
   if (chain_ && order.head.number > chain_->highest()) drop_chain();
   if (is_appointed()) return;
-  if (!parcel_) trouble_.clear();
+  if (!parcel_ && stage_ == Stage::idle) made_progress();  // It has nothing left to try.
+  if (chain_) chain_->describe_again();                    // Another sender may have known less.
   if (!chain_ && backlog_.reaches(order.head.position)) backlog_.forget_through(order.head.position.number);
 }
 
@@ -77,18 +94,34 @@ bool VmSender::is_appointed() const {
 
 BackupReport VmSender::report() const {
   BackupReport report{source_.images.vm, is_appointed(), backlog_.start(), {}, trouble_};
+  report.passing = !is_overdue();
+  report.wish_met = chain_ ? chain_->wish_met() : 0;
   if (chain_) {
     report.head = chain_->head();
+    report.head_name = chain_->head_name();
     if (chain_->has_base()) report.knows_after = chain_->head().position.number;
   }
-  if (trouble_.empty() && stage_ != Stage::idle && world_.now() > entered_at_ + kOverdue)
+  if (trouble_.empty() && is_overdue())
     report.trouble = stage_ == Stage::reading ? "its replica is slow to read" : "the store is slow to answer";
   return report;
+}
+
+bool VmSender::is_overdue() const {
+  const bool with_pages = has_pages_ || (chain_ && chain_->wants_pages());
+  return trying_since_ && world_.now() > *trying_since_ + (with_pages ? kOverdueWithPages : kOverdue);
+}
+
+void VmSender::made_progress() {
+  trouble_.clear();
+  trying_since_.reset();
+  progressed_at_ = world_.now();
+  enter(Stage::idle);
 }
 
 void VmSender::enter(Stage stage) {
   stage_ = stage;
   entered_at_ = world_.now();
+  if (stage != Stage::idle && !trying_since_) trying_since_ = entered_at_;
   if (stage != Stage::idle || parcel_) return;
   read_.reset();
   bytes_under_way_ = 0;
@@ -105,8 +138,7 @@ void VmSender::drop_chain() {
   jobs_.renew();
   chain_.reset();
   parcel_.reset();
-  trouble_.clear();
-  enter(Stage::idle);
+  made_progress();
 }
 
 void VmSender::step(bool may_cut, bool may_read) {
@@ -117,17 +149,21 @@ void VmSender::step(bool may_cut, bool may_read) {
 
 void VmSender::list() {
   enter(Stage::listing);
-  const auto then = jobs_.guard(
-      [this](const Result<Tip>& tip) { tip ? on_listed(tip->newest, tip->highest) : back_off(tip.error()); });
-  world_.send([store = world_.store, vm = source_.folder(), time_ms = time_ms_, then] {
-    return std::bind_front(then, find_tip(*store, vm, time_ms));
+  const auto then =
+      jobs_.guard([this](const Result<Tip>& tip) { tip ? on_listed(*tip) : back_off(tip.error()); });
+  std::optional<int64_t> began_ms;  // The store may have been down since.
+  if (order_.head.number == 0)
+    began_ms = time_ms_ - (looked_at_ - std::min(first_seen_at_, ordered_at_ - order_.lag)) / 1ms;
+  world_.send([store = world_.store, vm = source_.folder(), began_ms, then] {
+    return std::bind_front(then, find_tip(*store, vm, began_ms));
   });
 }
 
-void VmSender::on_listed(const std::optional<ObjectName>& newest, uint64_t highest) {
-  trouble_.clear();
-  enter(Stage::idle);
-  if (!is_appointed()) return;
+void VmSender::on_listed(const Tip& tip) {
+  // Even if it has been dismissed meanwhile, or else senders could take turns at a slow listing for ever.
+  made_progress();
+  const auto& [newest, highest, namesakes] = tip;
+  namesakes_ = namesakes;
   // The last sender's replica may be a moment ahead of this one, and a moment is cheaper than a base.
   waited_for_replica_ = !waited_for_replica_ && newest && is_later(newest->position, backlog_.last());
   if (waited_for_replica_) return void(not_before_ = world_.now() + kRetryAfter);
@@ -144,7 +180,8 @@ int64_t VmSender::turn_at(Time time) const {
 
 void VmSender::go_on(bool may_cut, bool may_read) {
   const Time now = world_.now();
-  if (order_.stale_base != 0) chain_->replace_base(order_.stale_base);
+  if (order_.wish > order_.wish_met) chain_->wish(order_.wish);
+  if (order_.wish == 0 && order_.stale_base != 0) chain_->replace_base(order_.stale_base);
   chain_->catch_up();
   wants_pages_since_ = chain_->wants_pages() ? std::min(wants_pages_since_, now) : Time::max();
   if (!may_cut) return;
@@ -153,7 +190,8 @@ void VmSender::go_on(bool may_cut, bool may_read) {
     return plan ? read(std::move(*plan)) : cut({});
   }
   const bool due = turn_at(now) != turn_at(cut_at_) || backlog_.bytes() >= kBatchBytes;
-  if (due && chain_->could_be_whole() && chain_->has_news(*source_.description)) cut({});
+  if (due && chain_->could_be_whole() && chain_->has_news(*source_.description)) return cut({});
+  if (due && now > progressed_at_ + world_.confirm_every && chain_->parent()) confirm();
 }
 
 void VmSender::read(ReadPlan plan) {
@@ -177,7 +215,10 @@ void VmSender::read(ReadPlan plan) {
 
 void VmSender::cut(const std::optional<PagesRead>& read) {
   cut_at_ = world_.now();
-  parcel_ = std::make_shared<Parcel>(Parcel{chain_->cut(read, *source_.description, time_ms_)});
+  Description description = *source_.description;
+  description.namesakes = namesakes_;
+  description.namesakes->insert(source_.buried.begin(), source_.buried.end());
+  parcel_ = std::make_shared<Parcel>(Parcel{chain_->cut(read, description, time_ms_)});
   bytes_under_way_ = parcel_->draft.bytes;
   store();
 }
@@ -189,19 +230,25 @@ void VmSender::store() {
     if (!*stored) return drop_chain();
     bytes_sent_ += parcel_->bytes.size();
     chain_->stored(std::exchange(parcel_, nullptr)->draft.name);
-    trouble_.clear();
-    enter(Stage::idle);
+    made_progress();
   });
   const auto put = [store = world_.store, vm = source_.folder(), parcel = parcel_,
                     parent = chain_->parent()]() -> Result<bool> {
-    if (parcel->bytes.empty()) {
-      parcel->bytes = parcel->draft.seal(vm);
-    } else if (parent) {  // A store that has failed may come back empty.
-      if (Result<bool> found = has_object(*store, vm, *parent); !found.value_or(false)) return found;
-    }
-    return store->put(vm.text(), parcel->draft.name.text(), parcel->bytes).map([] { return true; });
+    if (parcel->bytes.empty()) parcel->bytes = parcel->draft.seal(vm);
+    return put_after(*store, vm, parent, parcel->draft.name, parcel->bytes);
   };
   world_.send([put, then] { return std::bind_front(then, put()); });
+}
+
+void VmSender::confirm() {
+  enter(Stage::confirming);
+  const auto then = jobs_.guard([this](const Result<bool>& found) {
+    if (!found) return back_off(found.error());
+    *found ? made_progress() : drop_chain();
+  });
+  world_.send([store = world_.store, vm = source_.folder(), name = chain_->parent()->text(), then] {
+    return std::bind_front(then, store->has(vm.text(), {name}));
+  });
 }
 
 }  // namespace keel::backup

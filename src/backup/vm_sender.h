@@ -8,6 +8,13 @@
 
 namespace keel::backup {
 
+// What a sender finds in the store.
+struct Tip {
+  std::optional<ObjectName> newest;  // It can be restored.
+  uint64_t highest = 0;
+  std::set<VmId> namesakes;
+};
+
 class VmSender {
  public:
   // With a failover, and the time that the store takes, this keeps the store within 10 s of the VM.
@@ -30,6 +37,7 @@ class VmSender {
   bool has_pages_under_way() const { return has_pages_; }
   size_t take_bytes_read() { return std::exchange(bytes_read_, 0); }
   size_t take_bytes_sent() { return std::exchange(bytes_sent_, 0); }
+  bool has_begun() const { return has_begun_; }  // Some host has been asked to send.
   BackupReport report() const;
 
  private:
@@ -39,6 +47,7 @@ class VmSender {
     reading,
     awaiting_look,  // Which shows how far the images had come by the end of the read.
     storing,
+    confirming,  // That the store still has the last object.
   };
 
   // An object is kept until the store has it, since it may be there already, and the next must name it.
@@ -48,30 +57,39 @@ class VmSender {
   };
 
   bool is_appointed() const;
+  bool is_overdue() const;
+  void made_progress();
   void enter(Stage stage);
   void back_off(const Error& error);
   void drop_chain();
   void list();
-  void on_listed(const std::optional<ObjectName>& newest, uint64_t highest);
+  void on_listed(const Tip& tip);
   int64_t turn_at(Time time) const;  // It has one batch in each.
   void go_on(bool may_cut, bool may_read);
   void read(ReadPlan plan);
   void cut(const std::optional<PagesRead>& read);
   void store();
+  void confirm();
 
   const World& world_;
   Backlog backlog_;
   Source source_;
+  Time looked_at_;
   int64_t time_ms_ = 0;  // Of the latest look.
+  const Time first_seen_at_ = world_.now();
   BackupOrder order_;
+  bool has_begun_ = false;
   Time ordered_at_ = kLongAgo;
 
   Stage stage_ = Stage::idle;
   Time entered_at_;
   Time not_before_ = kLongAgo;
   std::string trouble_;
+  std::optional<Time> trying_since_;  // The present step, with its repeats.
+  Time progressed_at_ = kLongAgo;
   bool waited_for_replica_ = false;
   std::optional<Chain> chain_;
+  std::set<VmId> namesakes_;
   Time cut_at_ = kLongAgo;
   Time wants_pages_since_ = Time::max();
   std::optional<PagesRead> read_;

@@ -16,6 +16,7 @@ struct Source {
   HostId holder;
   Revision revision = 0;
   std::optional<Description> description;  // Nothing without the record.
+  std::vector<VmId> buried;                // As in the record.
 
   VmFolder folder() const { return {images.name, images.vm}; }
   bool usable() const { return images.settled && reader && description; }
@@ -45,6 +46,7 @@ struct World {
   uint64_t read_bytes_per_s = 0;
   size_t pages_in_object = 16 * MiB / kPageSize;
   size_t most_backlog_bytes = 256 * MiB;  // Of all VMs.
+  Duration confirm_every = 4s;            // That the store still has an idle VM's last object.
 
   std::function<Time()> now;
   std::function<void(Job)> read;  // For jobs on the host's own store,
@@ -54,5 +56,9 @@ struct World {
 };
 
 inline constexpr Duration kRetryAfter = 1s;
+
+inline bool is_later(Position one, Position other) {
+  return std::tie(one.generation, one.number) > std::tie(other.generation, other.number);
+}
 
 }  // namespace keel::backup

@@ -94,6 +94,21 @@ bool include_a_pair(const std::vector<Found>& replicas) {
   });
 }
 
+// A host that has restarted has no record, but may have kept the labels.
+Labels latest_labels(const VmRecord* record, const std::vector<Found>& replicas) {
+  Labels labels = record != nullptr ? record->goal.labels : Labels();
+  std::pair<Generation, Revision> as_of;
+  if (record != nullptr) as_of = {record->generation, record->revision};
+  for (const Found& each : replicas) {
+    const std::optional<KeptLabels>& kept = each.replica->labels;
+    if (!kept || std::pair(kept->generation, kept->revision) <= as_of) continue;
+    as_of = {kept->generation, kept->revision};
+    labels.clear();
+    for (const auto& [key, value] : kept->labels) labels[key] = value;
+  }
+  return labels;
+}
+
 bool lacks_majority(const VmRecord& record) {
   return std::ranges::count(record.members, kNoReplica, &Member::replica) > 1;
 }
@@ -147,7 +162,7 @@ struct Planner {
     for (const Found& each : traces.replicas) latest = std::max(latest, each.replica->run_change);
     record.goal = {.run =
                        !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
-    if (known) record.goal.labels = old->goal.labels;
+    record.goal.labels = latest_labels(known ? &*old : nullptr, traces.witnesses);
     if (known) record.goal.prefer_site = old->goal.prefer_site;
     // It may have grown since that record, and since some of the replicas last heard.
     for (const Found& each : traces.replicas) record.sizes = larger_of(record.sizes, each.replica->sizes);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "backup/deletions.h"
+#include "backup/hostname_copies.h"
 #include "backup/overseer.h"
 #include "backup/sender.h"
 #include "config/files.h"
@@ -18,7 +19,10 @@ namespace {
 constexpr int kLooksInRound = 4;
 constexpr size_t kSendingThreads = 8;
 constexpr const char* kDeletionsName = "backup-deletions";
-constexpr size_t kMaxDeletions = 64 * MiB;
+constexpr const char* kLabelsName = "backup-labels";
+constexpr size_t kLargestFile = 64 * MiB;
+constexpr Duration kConfirmBucketEvery = 60s;  // Each request costs money, and a bucket is not unmounted.
+constexpr int kWishBits = 20;                  // A wish's number has its holder's generation above these.
 
 void save_durably(const std::filesystem::path& file, const std::string& text) {
   if (!replace_file(file, text) || !sync_path(file) || !sync_path(file.parent_path()))
@@ -33,7 +37,7 @@ struct Backups::Clerk {
       : owner(owner),
         services(owner.services_),
         world(make_world(std::move(store))),
-        deletions(world, read_file(deletions_file(), kMaxDeletions).value_or(""), [this](std::string text) {
+        deletions(world, read_file(deletions_file(), kLargestFile).value_or(""), [this](std::string text) {
           run_soon(services.files, std::bind_front(save_durably, deletions_file(), std::move(text)));
         }) {}
 
@@ -51,6 +55,7 @@ struct Backups::Clerk {
             .key = config.public_key,
             .store = std::move(store),
             .read_bytes_per_s = config.read_mib_per_s * MiB,
+            .confirm_every = config.location.is_url() ? kConfirmBucketEvery : backup::VmSender::kBatchEvery,
             .now = steady_now,
             .read =
                 [this](backup::Job job) {
@@ -77,16 +82,18 @@ struct Backups::Clerk {
   }
 
   void read_hostnames() {
-    hostnames.clear();
+    std::map<VmId, backup::Hostnames> by_vm;
+    __uint128_t edition = 0;  // Each change raises one of its terms, and no record is ever removed.
     for (const gateway::Exposure& each : services.hostnames.all()) {
-      if (each.exposed) hostnames[each.vm_id][each.hostname] = to_stored(each.terms);
+      edition += static_cast<uint64_t>(each.changed_ns);
+      if (each.exposed) by_vm[each.vm_id][each.hostname] = to_stored(each.terms);
     }
+    hostnames.set_own(fmt::format("{:020x}", edition), std::move(by_vm));
   }
 
   void see(backup::Look& look) {
     for (backup::Source& source : look.sources) {
-      if (source.description && hostnames.contains(source.images.vm))
-        source.description->hostnames = hostnames.at(source.images.vm);
+      if (source.description) hostnames.describe(source.images.vm, *source.description);
     }
     sender.see(look);
     overseer.see(look);
@@ -94,13 +101,17 @@ struct Backups::Clerk {
   }
 
   void hold_round(const std::vector<VmStatus>& held) {
-    services.on_core([&owner = owner, round = overseer.oversee(held), reports = sender.reports(),
-                      sent = sender.sent_bytes()] {
-      for (const auto& [host, message] : round.orders) owner.services_.addresses.send(host, message);
-      for (const auto& [host, message] : reports) owner.services_.addresses.send(host, message);
-      owner.statuses_ = round.statuses;
-      owner.sent_bytes_ = sent;
-    });
+    backup::Overseer::Round round = overseer.oversee(held);
+    std::map<HostId, BackupReports> reports = sender.reports();
+    for (auto& [host, message] : round.orders) hostnames.add_to(message, host);
+    for (auto& [host, message] : reports) hostnames.add_to(message);
+    services.on_core(
+        [&owner = owner, round = std::move(round), reports = std::move(reports), sent = sender.sent_bytes()] {
+          for (const auto& [host, message] : round.orders) owner.services_.addresses.send(host, message);
+          for (const auto& [host, message] : reports) owner.services_.addresses.send(host, message);
+          owner.statuses_ = round.statuses;
+          owner.sent_bytes_ = sent;
+        });
   }
 
   Backups& owner;
@@ -114,11 +125,14 @@ struct Backups::Clerk {
   backup::Sender sender{world};
   backup::Overseer overseer{world};
   backup::Deletions deletions;
-  std::map<VmId, std::map<std::string, Json>> hostnames;
+  backup::HostnameCopies hostnames;
 };
 
 Backups::Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store)
-    : services_(services), ticker_(services.core), clerk_(std::make_unique<Clerk>(*this, std::move(store))) {
+    : services_(services),
+      ticker_(services.core),
+      labels_(read_file(services.config.log_dir / kLabelsName, kLargestFile).value_or("")),
+      clerk_(std::make_unique<Clerk>(*this, std::move(store))) {
   ticker_.after({}, [this] { tick(); });
 }
 
@@ -139,6 +153,15 @@ void Backups::tick() {
   clerk_->run([&clerk = *clerk_, held = services_.node.report().vms] { clerk.hold_round(held); });
 }
 
+void Backups::note_originals(const std::vector<VmStatus>& held) {
+  for (const VmStatus& vm : held) {
+    if (!vm.replaces && (!vm.backup || vm.backup->head.number == 0)) continue;
+    Watched& watched = watched_[vm.id];  // It may come and go between two looks.
+    watched.images.name = vm.name;
+    watched.replaces = vm.replaces;
+  }
+}
+
 void Backups::look() {
   note_deletions();
   backup::Look look{steady_now(), wall_clock_ns() / Duration(1ms).count(), std::exchange(applied_, {})};
@@ -149,7 +172,11 @@ void Backups::look() {
         present.insert(watched_.extract(watched_.try_emplace(images.vm).first)).position->second;
     if (auto source = watch(watched, std::move(images))) look.sources.push_back(std::move(*source));
   }
+  for (const auto& [gone, watched] : watched_) labels_changed_ |= labels_.forget(gone);
   watched_ = std::move(present);
+  if (std::exchange(labels_changed_, false))
+    run_soon(services_.files,
+             std::bind_front(save_durably, services_.config.log_dir / kLabelsName, labels_.text()));
   clerk_->run([&clerk = *clerk_, look = std::move(look)]() mutable { clerk.see(look); });
 }
 
@@ -158,7 +185,7 @@ void Backups::note_deletions() {
   for (auto& [vm, watched] : watched_) {
     const VmRecord* record = services_.node.known_record(watched.images.name);
     if (record != nullptr && record->shows_deleted(vm) && !std::exchange(watched.deleted, true))
-      deleted(watched.images.name, vm);
+      mark_deleted(*record, vm, watched.replaces);
   }
 }
 
@@ -167,6 +194,7 @@ std::optional<backup::Source> Backups::watch(Watched& watched, ImageProgress ima
   watched.images = images;
   const VmRecord* record = services_.node.known_record(images.name);
   if (record == nullptr) return backup::Source{std::move(images)};
+  if (record->id == images.vm) labels_changed_ |= labels_.note(*record);
   watched.chosen = record->id == images.vm && !record->goal.deleted &&
                    services_.config.backup->select.matches(record->name, record->goal.labels);
   if (!watched.chosen) return std::nullopt;
@@ -176,8 +204,9 @@ std::optional<backup::Source> Backups::watch(Watched& watched, ImageProgress ima
   backup::Description description{images.sizes, record->goal.labels, record->goal.prefer_site,
                                   record->goal.run};
   description.labels.erase(kRolloutLabel);
-  return backup::Source{std::move(images), watched.reader, record->holder, record->revision,
-                        std::move(description)};
+  description.edition = fmt::format("{:016x}{:016x}", record->generation.value, record->revision);
+  return backup::Source{std::move(images), watched.reader,         record->holder,
+                        record->revision,  std::move(description), record->buried};
 }
 
 // A read that met a copy finds pages of any age, which is no damage.
@@ -190,8 +219,12 @@ void Backups::on_damage(const ImageProgress& before, const std::string& why) {
 }
 
 void Backups::notice(const HostId& from, const Message& message) {
-  if (const auto* reports = std::get_if<BackupReports>(&message))
-    clerk_->run([&clerk = *clerk_, from, reports = *reports] { clerk.overseer.on(from, reports); });
+  if (const auto* reports = std::get_if<BackupReports>(&message)) {
+    clerk_->run([&clerk = *clerk_, from, reports = *reports] {
+      clerk.hostnames.on(from, reports);
+      clerk.overseer.on(from, reports);
+    });
+  }
   const auto* orders = std::get_if<BackupOrders>(&message);
   if (orders == nullptr) return;
   for (const BackupOrder& order : orders->orders) {
@@ -203,30 +236,48 @@ void Backups::notice(const HostId& from, const Message& message) {
   }
   clerk_->run([&clerk = *clerk_, orders = *orders, is_own = from == services_.config.name] {
     if (!is_own) clerk.overseer.on(orders);
+    clerk.hostnames.on(orders);
     clerk.sender.on(orders);
   });
 }
 
-void Backups::add_to(HostReport& report) const {
+void Backups::add_to(HostReport& report) {
   for (VmStatus& vm : report.vms) {
     if (const auto status = statuses_.find(vm.id); status != statuses_.end()) vm.backup = status->second;
   }
+  note_originals(report.vms);
+  for (ReplicaStatus& replica : report.replicas)
+    replica.labels = labels_.newer_than(services_.node.known_record(replica.name), replica.vm);
 }
 
-void Backups::deleted(const std::string& name, VmId vm) {
-  clerk_->run([&clerk = *clerk_, folder = backup::VmFolder{name, vm}] {
-    clerk.deletions.add(folder, wall_clock_ns() / Duration(1ms).count());
+// A host that may be sending must stop before it marks, and a look does both.
+void Backups::deleted(const VmRecord& tombstone) {
+  watched_.contains(tombstone.id) ? look() : mark_deleted(tombstone, tombstone.id, {});
+}
+
+void Backups::mark_deleted(const VmRecord& record, VmId vm, VmId original) {
+  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm, original] {
+    const int64_t time_ms = wall_clock_ns() / Duration(1ms).count();
+    clerk.deletions.add({name, vm}, {time_ms, generation, clerk.sender.has_begun(vm)});
+    // The store knows this VM only as its original, which a later restore would otherwise bring back.
+    if (original)
+      clerk.deletions.add({name, original}, {.time_ms = time_ms, .generation = generation, .replaced = true});
   });
 }
 
-Result<BackupStatus> Backups::replace_base(VmId vm, uint64_t base) {
-  const auto watched = watched_.find(vm);
+Result<Backups::Wished> Backups::replace_base(const VmStatus& vm, uint64_t base) {
+  const auto watched = watched_.find(vm.id);
   if (watched != watched_.end() && !watched->second.chosen)
     return fail(Errc::conflict, reason::kNotBackedUp, "backup.select does not choose {}",
                 watched->second.images.name);
-  if (!statuses_.contains(vm)) return fail(Errc::unavailable, "its backup has not begun here yet");
-  clerk_->run([&clerk = *clerk_, vm, base] { clerk.overseer.replace_base(vm, base); });
-  return statuses_.at(vm);
+  if (watched == watched_.end() || !statuses_.contains(vm.id))
+    return fail(Errc::unavailable, "its backup has not begun here yet");
+  const BackupStatus& status = statuses_.at(vm.id);
+  if (status.head.base != base) return Wished{status};
+  uint64_t& wish = watched->second.wish;
+  wish = std::max(wish, vm.generation.value << kWishBits) + 1;
+  clerk_->run([&clerk = *clerk_, id = vm.id, wish] { clerk.overseer.replace_base(id, wish); });
+  return Wished{status, wish};
 }
 
 }  // namespace keel::host

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "backup/world.h"
+#include "host/label_keeper.h"
 #include "host/services.h"
 
 namespace keel::host {
@@ -15,11 +16,16 @@ class Backups {
 
   void applying(VmId vm, Position previous, const Checkpoint& checkpoint);
   void notice(const HostId& from, const Message& message);
-  void add_to(HostReport& report) const;
+  void add_to(HostReport& report);
 
-  void deleted(const std::string& name, VmId vm);
+  void deleted(const VmRecord& tombstone);
+
+  struct Wished {
+    BackupStatus status;
+    std::optional<uint64_t> wish;  // As in BackupOrder.
+  };
   // On the VM's holder: has a new base sent, unless the present one is no longer `base`.
-  Result<BackupStatus> replace_base(VmId vm, uint64_t base);
+  Result<Wished> replace_base(const VmStatus& vm, uint64_t base);
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -29,12 +35,16 @@ class Backups {
     ImageProgress images;
     bool chosen = true;  // Until its record shows otherwise.
     bool deleted = false;
+    VmId replaces;  // As in VmStatus, until this VM has a backup of its own.
+    uint64_t wish = 0;
     std::shared_ptr<const storage::ImageReader> reader;
   };
 
   void tick();
   void look();
   void note_deletions();
+  void mark_deleted(const VmRecord& record, VmId vm, VmId original);
+  void note_originals(const std::vector<VmStatus>& held);
   std::optional<backup::Source> watch(Watched& watched, ImageProgress images);
   void on_damage(const ImageProgress& before, const std::string& why);
 
@@ -42,6 +52,8 @@ class Backups {
   Timer ticker_;
   uint64_t ticks_ = 0;
   std::map<VmId, Watched> watched_;
+  LabelKeeper labels_;
+  bool labels_changed_ = false;
   std::vector<backup::Look::Applied> applied_;
   std::map<VmId, BackupStatus> statuses_;
   uint64_t sent_bytes_ = 0;

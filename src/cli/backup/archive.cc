@@ -14,9 +14,9 @@
 namespace keel::cli {
 namespace {
 
-using backup::Mark;
-
 constexpr size_t kListedAtOnce = 16;
+constexpr int kRepeats = 6;              // Of a request that fails in passing, which takes about 6 s.
+constexpr size_t kMostNamesKept = 1000;  // Of each VM, until its turn comes.
 
 Result<backup::SecretKey> read_key(const std::string& file) {
   if (file.empty()) return fail(Errc::invalid, "give the key's file with --key, or in KEEL_BACKUP_KEY");
@@ -28,8 +28,27 @@ Result<backup::SecretKey> read_key(const std::string& file) {
   return *key;
 }
 
-int64_t began_ms(const Backup& backup) {
-  return backup.history ? backup.history->marked(Mark::Kind::began).value_or(0) : 0;
+std::string doubt_in(const backup::Reading& reading) {
+  if (reading.is_clear()) return "";
+  return fmt::format(
+      "a host's clock has been wrong, so that time may mean {} or checkpoint {}. Choose with --checkpoint",
+      reading.earliest ? fmt::format("checkpoint {}", reading.earliest->position.number)
+                       : "no instant at all",
+      reading.latest->position.number);
+}
+
+Error ambiguous_name(std::span<const Backup> namesakes) {
+  std::vector<std::string> each;
+  for (const Backup& backup : namesakes) {
+    const std::optional<int64_t>& deleted_ms = backup.tenure.deleted_ms;
+    each.push_back(fmt::format("{} ({})", to_hex(backup.vm.id.value),
+                               deleted_ms      ? "deleted " + ms_text(*deleted_ms)
+                               : backup.newest ? "last backed up " + ms_text(backup.tenure.last_ms)
+                                               : "no objects"));
+  }
+  return fail(Errc::conflict, reason::kAmbiguous, "the name {} may mean {}. Choose with --id",
+              namesakes.front().vm.name, fmt::join(each, " or "))
+      .value();
 }
 
 // Says what is left, since nothing falls back to that by itself.
@@ -68,6 +87,9 @@ void ArchiveOptions::add_to(CLI::App& command, bool needs_vms) {
 
 // Bound to the member itself, an empty value would count as none.
 CLI::Option* ArchiveOptions::add_time(CLI::App& command, const char* name, const char* help) {
+  command
+      .add_option("--checkpoint", checkpoint, "No later checkpoint than this, where clocks have been wrong")
+      ->type_name("NUMBER");
   return command
       .add_option_function<std::string>(
           name, [this](const std::string& text) { time = text; }, help)
@@ -94,6 +116,8 @@ Result<std::unique_ptr<Archive>> Archive::open(const ArchiveOptions& options, bo
   // An empty variable in a script must not mean every VM.
   if ((archive->by_name() && !limits::valid_name(options.vms)) || (needs_key && options.vms.empty()))
     return fail(Errc::invalid, "{:?} is neither a VM's name nor a selector such as 'name=*'", options.vms);
+  if (options.checkpoint && !archive->by_name())
+    return fail(Errc::invalid, "--checkpoint is for one VM, so give its name");
   const Result<Selector> selector = Selector::parse((archive->by_name() ? "name=" : "") + options.vms);
   KEEL_TRY(selector);
   archive->selector_ = *selector;
@@ -101,12 +125,13 @@ Result<std::unique_ptr<Archive>> Archive::open(const ArchiveOptions& options, bo
     KEEL_TRY(parse_time(*options.time, now_ms()).map([&](int64_t time) { archive->time_ms_ = time; }));
   if (needs_key || Selector::is_one(options.vms) || !options.key_file.empty())
     KEEL_TRY(read_key(options.key_file).map([&](const auto& key) { archive->key_ = key; }));
-  KEEL_TRY(open_store(options.location).map([&](auto store) { archive->store_ = std::move(store); }));
+  KEEL_TRY(
+      open_store(options.location, kRepeats).map([&](auto store) { archive->store_ = std::move(store); }));
   return archive;
 }
 
 Result<std::vector<Backup>> Archive::open_histories() {
-  const Result<std::vector<std::string>> folders = store_->folders();
+  const Result<std::vector<std::string>> folders = store_->folders("");
   KEEL_TRY(folders);
   std::vector<Backup> backups;
   for (const std::string& folder : *folders) {
@@ -117,25 +142,62 @@ Result<std::vector<Backup>> Archive::open_histories() {
   std::ranges::sort(backups, {}, &Backup::vm);
   const auto open_one = [&](size_t index) {
     Backup& backup = backups[index];
-    const auto instant = backup::History::open(*store_, backup.vm).and_then([&](backup::History history) {
-      return backup.history.emplace(std::move(history)).at(time_ms_);
-    });
-    instant ? void(backup.instant = *instant) : void(backup.error = instant.error());
+    const auto shares_name = [&](size_t other) {
+      return other < backups.size() && backups[other].vm.name == backup.vm.name;
+    };
+    if (const Result<> done = survey(backup, shares_name(index - 1) || shares_name(index + 1)); !done)
+      backup.error = done.error();
   };
   KEEL_TRY(in_parallel("listing", backups.size(), kListedAtOnce, open_one));
   return backups;
 }
 
+Result<> Archive::survey(Backup& backup, bool has_namesakes) {
+  Result<backup::History> opened = backup::History::open(*store_, backup.vm);
+  KEEL_TRY(opened);
+  backup::History& history = backup.history.emplace(std::move(*opened));
+  const Result<backup::Reading> reading =
+      history.read_time(time_ms_, options_.checkpoint.value_or(UINT64_MAX));
+  KEEL_TRY(reading);
+  backup.instant = options_.checkpoint ? reading->latest : reading->earliest;
+  if (!options_.checkpoint) backup.doubt = doubt_in(*reading);
+  if (backup.instant) backup.rivals = history.rivals_of(*backup.instant, time_ms_);
+  if (!history.listed().empty()) backup.newest = history.listed().front();
+  backup.tenure = backup::Tenure::of(history);
+  if (history.listed().size() > kMostNamesKept) history.forget();
+  if (!has_namesakes || !key_ || !backup.newest) return {};
+  const Result<backup::Contents> contents = fetch(*store_, *key_, backup.vm, *backup.newest);
+  if (contents) backup.tenure.knows = contents->description.namesakes;
+  // A predecessor's damage, or its older key, must not fail its successor for good.
+  if (contents || contents.error().code == Errc::corrupt || contents.error().is(reason::kWrongKey)) return {};
+  return pass_on(contents);
+}
+
+// Two senders' objects of one checkpoint have the same images, but either may have the later description.
+Result<> Archive::describe(Backup& backup) {
+  const backup::StoredObject object = backup.instant.value_or(*backup.newest);
+  const Result<backup::Contents> contents = fetch(*store_, *key_, backup.vm, object);
+  if (!contents) return tl::unexpected(with_advice(contents.error(), *backup.history, object.number));
+  backup::Description latest = contents->description;
+  for (const backup::StoredObject& rival : backup.rivals) {
+    const Result<backup::Contents> other = fetch(*store_, *key_, backup.vm, rival);
+    if (!other && other.error().code != Errc::corrupt) return pass_on(other);
+    if (other && !latest.edition.empty() && other->description.edition > latest.edition)
+      latest = other->description;
+  }
+  backup.description = std::move(latest);
+  return {};
+}
+
 // One whose labels cannot be read stays, with its error, or a restore could leave it out unnoticed.
 Result<std::vector<Backup>> Archive::keep_matching(std::vector<Backup> backups) {
-  const auto describe = [&](size_t index) {
+  const auto describe_one = [&](size_t index) {
     Backup& backup = backups[index];
-    if (!key_ || !backup.history || backup.history->listed().empty()) return;
-    const auto contents =
-        fetch(*store_, *key_, backup.vm, backup.instant.value_or(backup.history->listed().front()));
-    contents ? void(backup.description = contents->description) : void(backup.error = contents.error());
+    const bool has_other_error = backup.error && !backup.error->is(reason::kNoSuchInstant);
+    if (!key_ || !backup.newest || has_other_error) return;
+    if (const Result<> done = describe(backup); !done) backup.error = done.error();
   };
-  KEEL_TRY(in_parallel("reading labels", backups.size(), kListedAtOnce, describe));
+  KEEL_TRY(in_parallel("reading labels", backups.size(), kListedAtOnce, describe_one));
   std::erase_if(backups, [this](const Backup& backup) {
     return backup.description && !selector_.matches(backup.vm.name, backup.description->labels);
   });
@@ -153,33 +215,45 @@ Result<std::vector<Backup>> Archive::choose_all() {
   return open_histories().and_then(std::bind_front(&Archive::keep_matching, this));
 }
 
+Backup Archive::choose_bearer(std::span<Backup> namesakes) const {
+  std::vector<backup::Tenure> tenures;
+  for (Backup& backup : namesakes) {
+    if (backup.error) return std::move(backup);  // It might be the right one.
+    tenures.push_back(backup.tenure);
+  }
+  const std::optional<size_t> bearer = bearer_at(tenures, time_ms_);
+  const auto is_to_come = [this](const backup::Tenure& each) { return each.began_ms > time_ms_; };
+  const bool between_two =
+      bearer && tenures[*bearer].is_deleted_by(time_ms_) && std::ranges::any_of(tenures, is_to_come);
+  if (bearer && !(between_two && by_name())) return std::move(namesakes[*bearer]);
+  return {.vm = namesakes.front().vm, .error = ambiguous_name(namesakes)};
+}
+
 Result<std::vector<Backup>> Archive::choose_current(const std::set<backup::VmFolder>& last_resort) {
   Result<std::vector<Backup>> all = open_histories();
   KEEL_TRY(all);
-  // One that cannot be listed might be the right one.
-  const auto claim = [&](const Backup& backup) {
-    return std::tuple(backup.error.has_value(), began_ms(backup) <= time_ms_,
-                      !last_resort.contains(backup.vm), began_ms(backup));
-  };
+  std::map<std::string, std::vector<Backup>> by_names;
+  for (Backup& backup : *all) by_names[backup.vm.name].push_back(std::move(backup));
   std::vector<Backup> current;
-  for (Backup& backup : *all) {
-    if (current.empty() || current.back().vm.name != backup.vm.name) {
-      current.push_back(std::move(backup));
-    } else if (claim(backup) > claim(current.back())) {
-      current.back() = std::move(backup);
-    }
+  for (auto& [name, namesakes] : by_names) {
+    if (namesakes.size() > 1 && !options_.time)
+      std::erase_if(namesakes, [&](const Backup& backup) { return last_resort.contains(backup.vm); });
+    current.push_back(choose_bearer(namesakes));
   }
   std::vector<std::string> deleted;
   std::erase_if(current, [&](const Backup& backup) {
     if (backup.error || by_name()) return false;
-    const std::optional<int64_t> deleted_ms = backup.history->marked(Mark::Kind::deleted);
-    if (!deleted_ms || *deleted_ms > time_ms_ || options_.deleted) return began_ms(backup) > time_ms_;
+    const backup::Tenure& tenure = backup.tenure;
+    if (!tenure.is_deleted_by(time_ms_) || options_.deleted)
+      return tenure.began_ms > time_ms_ && !tenure.beginning_lost;
     deleted.push_back(backup.vm.name);
     return true;
   });
   if (!deleted.empty())
     fmt::print(stderr, "keel: without --deleted, these deleted VMs are left out: {}\n", some_of(deleted));
   for (Backup& backup : current) {
+    if (!backup.doubt.empty())
+      backup.error = fail(Errc::conflict, reason::kAmbiguous, "{}", backup.doubt).value();
     if (backup.error || backup.instant) continue;
     backup.error = fail(Errc::not_found, reason::kNoSuchInstant, "the store has no whole backup of {}{}",
                         backup.vm.text(), options_.time ? " from " + ms_text(time_ms_) + " or before" : "")
@@ -211,7 +285,8 @@ Result<ExportFolder> Archive::assemble(Backup& backup, const std::filesystem::pa
     return replay.apply(contents.changes.view()).map([&] { ++applied; });
   });
   if (!read) return tl::unexpected(with_advice(read.error(), history, chain->at(applied).number));
-  KEEL_TRY(replay.check(std::bind_front(&ExportFolder::note_written, &images)));
+  if (const Result<> checked = replay.check(std::bind_front(&ExportFolder::note_written, &images)); !checked)
+    return tl::unexpected(with_advice(checked.error(), history, backup.instant->number));
   KEEL_TRY(images.finish(manifest));
   return images;
 }

@@ -5,7 +5,7 @@
 #include <set>
 #include <span>
 
-#include "backup/history.h"
+#include "backup/namesakes.h"
 #include "cli/cli.h"
 #include "cli/export_folder.h"
 #include "config/selector.h"
@@ -26,6 +26,7 @@ struct ArchiveOptions {
   std::string vms;  // A name or a selector. Empty for all.
   std::string id;
   std::optional<std::string> time;
+  std::optional<CheckpointNumber> checkpoint;
   std::string scratch = "/var/tmp";
   size_t jobs = 8;
   bool deleted = false;
@@ -37,7 +38,11 @@ struct Backup {
   std::optional<backup::History> history;
   std::optional<backup::StoredObject> instant;     // The latest whole object by the options' time.
   std::optional<backup::Description> description;  // As of that, or else as of the newest object.
-  std::optional<Error> error;                      // The three above may then be missing.
+  backup::Tenure tenure;
+  std::optional<backup::StoredObject> newest;  // Whether whole or not.
+  std::vector<backup::StoredObject> rivals;    // Of the instant.
+  std::string doubt;                           // Why that time could also mean a later instant.
+  std::optional<Error> error;                  // The rest may then be missing.
 };
 
 class Archive {
@@ -52,7 +57,7 @@ class Archive {
   // Every VM that the options match, of whatever age.
   Result<std::vector<Backup>> choose_all();
   // For each name, the VM that had it at the options' time. Each has an instant or an error. A VM in
-  // `last_resort` is taken only if its name has no other.
+  // `last_resort` is taken only if its name has no other, or if a time was given.
   Result<std::vector<Backup>> choose_current(const std::set<backup::VmFolder>& last_resort = {});
 
   // The rest are for any thread.
@@ -64,6 +69,9 @@ class Archive {
 
  private:
   Result<std::vector<Backup>> open_histories();
+  Result<> survey(Backup& backup, bool has_namesakes);
+  Backup choose_bearer(std::span<Backup> namesakes) const;
+  Result<> describe(Backup& backup);
   Result<std::vector<Backup>> keep_matching(std::vector<Backup> backups);
   bool by_name() const { return !options_.vms.empty() && !Selector::is_one(options_.vms); }
 

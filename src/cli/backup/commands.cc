@@ -46,27 +46,65 @@ Result<> export_backup(const Cli& cli, const ArchiveOptions& options, const std:
   return {};
 }
 
-// It asks each primary, since a new one may know nothing of the wish.
-Result<> replace_base(const Cli& cli, ApiClient& api, const std::string& vm, const WaitOptions& wait) {
-  const auto ask = [&](uint64_t base) {
-    return api.json("POST", fmt::format("{}/backup?replace_base={}", vm_target(vm), base));
-  };
-  std::optional<uint64_t> old;
-  Json asked_in;
-  Json backup;
-  KEEL_TRY(wait_for(wait, [&]() -> Pending {
-    const Result<Json> now = api.get_vm(vm);
+// Asks for a new base, and follows the answer. It asks each primary, since a new one may not know the wish.
+class BaseWish {
+ public:
+  BaseWish(ApiClient& api, const std::string& vm) : api_(api), vm_(vm) {}
+
+  const Json& backup() const { return backup_; }
+
+  Pending check(bool only_ask) {
+    const Result<Json> now = api_.get_vm(vm_);
     KEEL_TRY(now);
-    backup = now->value("backup", Json());
-    if (backup.is_null()) return ask(0).and_then([](const Json&) { return Pending("it has no backup yet"); });
-    if (!old) old = backup.at("base");
-    if (backup.at("base") > *old) return kDone;
-    if (asked_in != now->at("generation")) KEEL_TRY(ask(*old));
-    asked_in = now->at("generation");
-    if (wait.no_wait) return kDone;
-    return is_blank(backup.at("trouble")) ? "a new base is being sent" : word(backup.at("trouble"));
-  }));
-  cli.print(backup, fmt::format("{} {} a new base\n", vm, wait.no_wait ? "will get" : "has"));
+    backup_ = now->value("backup", Json());
+    const uint64_t base = backup_.is_null() ? 0 : backup_.at("base").get<uint64_t>();
+    if (asked_ && base > asked_->base) ++later_bases_;
+    if (asked_ && !backup_.is_null() && is_met()) return kDone;
+    const Json primary = Json::array({now->at("id"), now->at("generation")});
+    const bool stands = asked_ && asked_->primary == primary && !backup_.is_null() &&
+                        (numbers_wishes() || base == asked_->base);
+    if (asked_) asked_->base = std::max(asked_->base, base);
+    if (!stands) {
+      const Result<Json> answer =
+          api_.json("POST", fmt::format("{}/backup?replace_base={}", vm_target(vm_), base));
+      if (!answer || answer->at("base") != base) {
+        if (asked_) asked_->primary = nullptr;
+        return answer ? Pending("its base has just changed") : pass_on(answer);
+      }
+      asked_ = {primary, base, answer->value("wish", Json())};
+    }
+    if (only_ask) return kDone;
+    return backup_.is_null() || is_blank(backup_.at("trouble")) ? "a new base is being sent"
+                                                                : word(backup_.at("trouble"));
+  }
+
+ private:
+  struct Asked {
+    Json primary;
+    uint64_t base = 0;  // The latest that has been seen.
+    Json wish;
+  };
+
+  bool numbers_wishes() const {
+    return !asked_->wish.is_null() && !backup_.value("wish_met", Json()).is_null();
+  }
+
+  // With a host of 0.5.0, only the second base to end is known to have begun after the wish.
+  bool is_met() const {
+    return numbers_wishes() ? backup_.at("wish_met") >= asked_->wish : later_bases_ >= 2;
+  }
+
+  ApiClient& api_;
+  const std::string& vm_;
+  Json backup_;
+  std::optional<Asked> asked_;
+  int later_bases_ = 0;
+};
+
+Result<> replace_base(const Cli& cli, ApiClient& api, const std::string& vm, const WaitOptions& wait) {
+  BaseWish wish(api, vm);
+  KEEL_TRY(wait_for(wait, [&] { return wish.check(wait.no_wait); }));
+  cli.print(wish.backup(), fmt::format("{} {} a new base\n", vm, wait.no_wait ? "will get" : "has"));
   return {};
 }
 

@@ -30,7 +30,7 @@ Result<> add_history(BackupLine& line, backup::History& history) {
 }
 
 Result<BackupLine> describe(bool with_history, Backup& backup) {
-  const std::optional<int64_t> deleted_ms = backup.history->marked(backup::Mark::Kind::deleted);
+  const std::optional<int64_t>& deleted_ms = backup.tenure.deleted_ms;
   BackupLine line{{{"latest", backup.instant ? instant_json(*backup.instant) : Json()},
                    {"deleted", deleted_ms ? Json(ms_text(*deleted_ms)) : Json()}},
                   backup.instant ? "latest " + ms_text(backup.instant->time_ms) : "nothing whole"};
@@ -48,6 +48,12 @@ Result<> list(Cli& cli, const ArchiveOptions& options, bool with_history) {
   const auto archive = Archive::open(options, false);
   KEEL_TRY(archive);
   return (*archive)->choose_all().map([&](std::vector<Backup> backups) {
+    // What is left of a VM matters most when its newest object is damaged.
+    for (Backup& backup : backups) {
+      if (!backup.error || backup.error->code != Errc::corrupt) continue;
+      if (const Result<BackupLine> line = describe(with_history, backup))
+        backup.error->message = fmt::format("{}, but {}", line->text, backup.error->message);
+    }
     for_each_backup(cli, **archive, backups, "listing", std::bind_front(describe, with_history));
   });
 }

@@ -48,23 +48,56 @@ class Restore {
   Result<BackupLine> run(bool name_is_taken) {
     if (!limits::valid_name(request_.vm))
       return fail(Errc::invalid, "{} is not {}", request_.vm, limits::kNameRule);
-    const Result<bool> imported = name_is_taken ? is_imported() : false;
-    KEEL_TRY(imported);
-    if (!*imported) KEEL_TRY(import());
-    line_ = {{{"copy", request_.vm}, {"instant", instant_json(*backup_.instant)}, {"held", false}},
+    Result<Stage> stage = name_is_taken ? stage_of_copy() : Stage::unfinished;
+    if (stage == Stage::unfinished) {
+      KEEL_TRY(import());
+      stage = name_is_taken ? stage_of_copy() : Stage::imported;  // In a takeover it only seemed unfinished.
+    }
+    KEEL_TRY(stage);
+    if (*stage == Stage::stopped_again) {
+      return fail(Errc::conflict,
+                  "there is already a VM called {}, which an earlier restore made and which has run "
+                  "since. Delete it first, or add --suffix",
+                  request_.vm);
+    }
+    line_ = {{{"copy", request_.vm},
+              {"instant", instant_json(*backup_.instant)},
+              {"held", false},
+              {"has_run", *stage == Stage::started}},
              fmt::format("restored as of {}", ms_text(backup_.instant->time_ms))};
     if (request_.vm != backup_.vm.name) line_.text += " to " + request_.vm;
+    if (*stage == Stage::started) {
+      line_.text =
+          fmt::format("left as it is: an earlier command had it {}, and it has run since", line_.text);
+      return line_;
+    }
     if (const Result<> done = options_.drill ? start_drill() : take_originals_place(); !done)
       return reword(done.error(), "{}, but {}. The same command goes on from there", line_.text,
                     done.error().message);
     return line_;
   }
 
+  // Only for a name that is taken. It fails if any other VM has that.
+  Result<Json> find_copy() { return create_for_import(api_, request_, manifest_of(backup_)); }
+
  private:
-  Result<bool> is_imported() {
-    KEEL_TRY(create_for_import(api_, request_, manifest_of(backup_)));  // Or another VM has the name.
-    return api_.get_vm(request_.vm).map([](const Json& vm) {
-      return std::set<Json>{"stopped", "running", "halted", "exited"}.contains(vm.at("state"));
+  // Starting is the last step. What happens after it is the operator's doing, and a repeat must not undo
+  // that.
+  enum class Stage : uint8_t { unfinished, imported, started, stopped_again };
+
+  Result<Stage> stage_of_copy() {
+    const Result<Json> record = find_copy();
+    KEEL_TRY(record);
+    const auto has_spoken = [](const Json& vm) -> Pending {
+      const bool is_known = !vm.value("unstarted", Json()).is_null();
+      return is_known || (vm.at("state") != "paused" && vm.at("state") != "unknown") ? Pending(kDone)
+                                                                                     : describe_state(vm);
+    };
+    return wait_for_vm(api_, *record, options_.wait, has_spoken).map([](const Json& vm) {
+      if (vm.value("unstarted", Json()) == false)
+        return vm.at("state") == "stopped" ? Stage::stopped_again : Stage::started;
+      const bool is_whole = std::set<Json>{"stopped", "running", "halted", "exited"}.contains(vm.at("state"));
+      return is_whole ? Stage::imported : Stage::unfinished;
     });
   }
 
@@ -134,21 +167,33 @@ class Restore {
 };
 
 // The copies that an earlier try made may be in the store by now, and are not to be restored themselves.
-Result<std::vector<Backup>> choose(Archive& archive, const Options& options, const Json& present) {
+Result<std::vector<Backup>> choose(Archive& archive, const std::function<ApiClient()>& connect,
+                                   const Options& options, const Json& present) {
   const bool renames = !options.copy_of("").empty();
   std::set<backup::VmFolder> own;
-  for (const Json& vm : present) {
-    if (!renames) own.insert({vm.at("name"), {from_hex(vm.at("id"))}});
+  for (const Json& vm : present) own.insert({vm.at("name"), {from_hex(vm.at("id"))}});
+  if (!renames) return archive.choose_current(own);
+  Result<std::vector<Backup>> backups = archive.choose_current();
+  KEEL_TRY(backups);
+  std::map<std::string, Backup*> originals;  // By their copies' names.
+  for (Backup& backup : *backups) originals[options.copy_of(backup.vm.name)] = &backup;
+  std::set<backup::VmFolder> copies;
+  for (Backup& backup : *backups) {
+    if (!own.contains(backup.vm) || !originals.contains(backup.vm.name)) continue;
+    Backup& original = *originals.at(backup.vm.name);
+    if (!original.error && Restore(archive, connect(), options, original).find_copy()) {
+      copies.insert(backup.vm);
+      continue;
+    }
+    backup.error =
+        fail(Errc::conflict, reason::kAmbiguous,
+             "it has the name that a copy of {} would get, and may be an earlier one. Restore it by its "
+             "own name, or give another --suffix",
+             original.vm.name)
+            .value();
   }
-  return archive.choose_current(own).map([&](std::vector<Backup> backups) {
-    std::set<std::string> copies;
-    for (const Backup& backup : backups) copies.insert(options.copy_of(backup.vm.name));
-    std::erase_if(backups, [&](const Backup& backup) {
-      const auto is_it = [&](const Json& vm) { return vm.at("id") == to_hex(backup.vm.id.value); };
-      return renames && copies.contains(backup.vm.name) && std::ranges::any_of(present, is_it);
-    });
-    return backups;
-  });
+  std::erase_if(*backups, [&](const Backup& backup) { return copies.contains(backup.vm); });
+  return backups;
 }
 
 Result<> restore(Cli& cli, ApiClient& api, const Options& options) {
@@ -160,13 +205,14 @@ Result<> restore(Cli& cli, ApiClient& api, const Options& options) {
   KEEL_TRY(listing);
   std::set<std::string> taken;
   for (const Json& vm : listing->at("vms")) taken.insert(word(vm.at("name")));
-  Result<std::vector<Backup>> backups = choose(**archive, options, listing->at("vms"));
+  const auto connect = [&] { return ApiClient(*profile, api.tls()); };
+  Result<std::vector<Backup>> backups = choose(**archive, connect, options, listing->at("vms"));
   KEEL_TRY(backups);
 
   std::atomic<size_t> held = 0;
   for_each_backup(cli, **archive, *backups, "restoring", [&](Backup& backup) {
-    Result<BackupLine> line = Restore(**archive, ApiClient(*profile, api.tls()), options, backup)
-                                  .run(taken.contains(options.copy_of(backup.vm.name)));
+    Result<BackupLine> line =
+        Restore(**archive, connect(), options, backup).run(taken.contains(options.copy_of(backup.vm.name)));
     if (line && line->fields.at("held")) ++held;
     return line;
   });

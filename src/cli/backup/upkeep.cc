@@ -8,6 +8,7 @@
 namespace keel::cli {
 namespace {
 
+using backup::Removal;
 using backup::StoredObject;
 
 struct Options {
@@ -42,23 +43,26 @@ Result<BackupLine> verify(Archive& archive, const Options& options, Backup& back
 }
 
 // The oldest go first, so that an interrupted prune leaves no hole.
-Result<> remove_in_turn(backup::ObjectStore& store, const backup::VmFolder& vm,
-                        std::span<const std::string> names) {
+Result<Removal> remove_in_turn(backup::ObjectStore& store, const backup::VmFolder& vm,
+                               std::span<const std::string> names) {
+  Removal all = Removal::gone;
   while (!names.empty()) {
     if (interrupted()) return fail(Errc::io, "interrupted with {} objects left to drop", names.size());
     const size_t count = std::min(names.size(), backup::ObjectStore::kMostRemoved);
-    KEEL_TRY(store.remove(vm.text(), names.first(count)));
+    const Result<Removal> removal = store.remove(vm.text(), names.first(count));
+    KEEL_TRY(removal);
+    if (*removal == Removal::hidden) all = Removal::hidden;
     names = names.subspan(count);
   }
-  return {};
+  return all;
 }
 
 Result<BackupLine> prune(Archive& archive, const Options& options, Backup& backup) {
   backup::History& history = *backup.history;
   KEEL_TRY(history.list_all());
-  const bool is_over =
-      options.archive.deleted &&
-      history.marked(backup::Mark::Kind::deleted).value_or(backup::kEndOfTime) <= archive.time_ms();
+  const backup::Tenure tenure = backup::Tenure::of(history);
+  const bool is_over = options.archive.deleted && tenure.is_deleted_by(archive.time_ms()) &&
+                       tenure.last_ms <= archive.time_ms();
   const uint64_t first_kept = is_over          ? UINT64_MAX
                               : backup.instant ? history.first_needed_from(*backup.instant)
                                                : 0;
@@ -72,10 +76,20 @@ Result<BackupLine> prune(Archive& archive, const Options& options, Backup& backu
     names.push_back(object.text());
     bytes += object.bytes;
   }
-  if (!options.dry_run) KEEL_TRY(remove_in_turn(archive.store(), backup.vm, names));
-  return BackupLine{{{"objects", names.size()}, {"bytes", bytes}},
-                    fmt::format("{} {} objects, {:.1f} MiB", options.dry_run ? "would drop" : "dropped",
-                                names.size(), static_cast<double>(bytes) / MiB)};
+  const Result<Removal> removal =
+      options.dry_run ? Removal::gone : remove_in_turn(archive.store(), backup.vm, names);
+  KEEL_TRY(removal);
+  const bool hidden = *removal == Removal::hidden;
+  const char* verb = options.dry_run ? "would drop" : hidden ? "hid" : "dropped";
+  BackupLine line{
+      {{"objects", names.size()},
+       {"bytes", bytes},
+       {"versions_remain", hidden},
+       {"ambiguous", !backup.doubt.empty()}},
+      fmt::format("{} {} objects, {:.1f} MiB", verb, names.size(), static_cast<double>(bytes) / MiB)};
+  if (hidden) line.text += "; the bucket keeps their versions until a rule of its own expires those";
+  if (!backup.doubt.empty()) line.text += "; it kept what is in doubt: " + backup.doubt;
+  return line;
 }
 
 Result<> verify_each(Cli& cli, const Options& options) {
@@ -98,9 +112,8 @@ Result<> prune_each(Cli& cli, const Options& options) {
   });
 }
 
-}  // namespace
-
-void add_backup_upkeep_commands(Cli& cli, CLI::App& group) {
+// No two commands may share options, since even one that is not run reads its variables into them.
+void add_verify_command(Cli& cli, CLI::App& group) {
   const auto options = std::make_shared<Options>();
   CLI::App& verifying =
       *cli.command(group, "verify", "Put VMs' images together, and check every object and page",
@@ -109,7 +122,10 @@ void add_backup_upkeep_commands(Cli& cli, CLI::App& group) {
   options->archive.add_at(verifying);
   options->archive.add_scratch(verifying);
   verifying.add_flag("--all", options->all, "Check their other objects too, and that none is missing");
+}
 
+void add_prune_command(Cli& cli, CLI::App& group) {
+  const auto options = std::make_shared<Options>();
   CLI::App& pruning = *cli.command(group, "prune", "Drop old history, behind a base that is verified first",
                                    [&cli, options] { return prune_each(cli, *options); });
   options->archive.add_to(pruning);
@@ -119,6 +135,13 @@ void add_backup_upkeep_commands(Cli& cli, CLI::App& group) {
   pruning.add_flag("--deleted", options->archive.deleted,
                    "Drop all of each VM that had been deleted by then");
   pruning.add_flag("--dry-run", options->dry_run, "Verify, and say what would be dropped");
+}
+
+}  // namespace
+
+void add_backup_upkeep_commands(Cli& cli, CLI::App& group) {
+  add_verify_command(cli, group);
+  add_prune_command(cli, group);
 }
 
 }  // namespace keel::cli

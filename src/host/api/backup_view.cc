@@ -9,6 +9,7 @@ Json backup_json(const std::optional<BackupStatus>& backup) {
           {"lag_s", to_ms(backup->lag) / 1000},
           {"checkpoint", head.number != 0 ? Json(head.position.number) : Json()},
           {"base", head.base},
+          {"wish_met", backup->wish_met ? Json(*backup->wish_met) : Json()},
           {"trouble", backup->trouble}};
 }
 

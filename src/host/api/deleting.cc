@@ -21,7 +21,7 @@ Change if_wanted(const Exchange& exchange, const Change& change) {
 Callback<VmRecord> tidy_up_and_reply(const Services& services, const Exchange& exchange) {
   return exchange.then([&services, exchange](const VmRecord& record) {
     // Its own hosts do this too, but they may all be lost.
-    if (services.backups != nullptr) services.backups->deleted(record.name, record.id);
+    if (services.backups != nullptr) services.backups->deleted(record);
     release_hostnames(services, record.id, [exchange, record] { exchange.reply(record_json(record)); });
   });
 }

@@ -69,6 +69,7 @@ Json guest_json(const VmStatus& status) {
           {"pending_outputs", pending_json(status)},
           {"held_for_calls", status.held_for_calls},
           {"drill", status.drill},
+          {"unstarted", status.unstarted ? Json(*status.unstarted) : Json()},
           {"backup", backup_json(status.backup)},
           {"rollout_fence", status.rollout_fence},
           {"open_requests", status.open_requests},

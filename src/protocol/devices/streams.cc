@@ -174,6 +174,9 @@ void Streams::describe(VmStatus& status) const {
         {outlet, state().stream(outlet).issued(), stream.answered(), stream.verified(), stream.trouble()});
   }
   status.drill = lineage::is_drill(state());
+  status.unstarted = state().import.open || lineage::awaits_start(state());
+  if (const auto& origin = state().origin; origin && origin->end && origin->name == status.name)
+    status.replaces = origin->id;
   status.worth_backing_up = !status.drill && !state().import.open && !state().origin;
   // A copy that has never run has sent nothing that a service could contradict.
   status.stream_checked = state().import.open || state().origin || lineage::awaits_start(state()) ||

@@ -26,6 +26,13 @@ struct BackupStatus {
   BackupHead head;
   Duration lag{};  // For how long the store may have lacked a commit.
   std::string trouble;
+  std::optional<uint64_t> wish_met;  // As in BackupOrder. Nothing if the holder or the sender runs 0.5.0.
+};
+
+// One VM's part of a host's copy of the cluster's hostnames.
+struct BackupHostnames {
+  std::string edition;  // Of the whole copy. A later one sorts higher.
+  std::string json;
 };
 
 struct BackupOrder {
@@ -33,8 +40,14 @@ struct BackupOrder {
   Generation generation;
   HostId sender;
   BackupHead head;
-  uint64_t stale_base = 0;  // An operator wants this one replaced.
+  uint64_t stale_base = 0;  // What the wish is to replace. A sender of 0.5.0 knows only this.
   int64_t revision = 0;     // Of the VM's record, whose announcement a host may have missed.
+  // Operators' wishes for a new base have rising numbers. Only a base that began after a wish meets it.
+  uint64_t wish = 0;
+  uint64_t wish_met = 0;
+  Duration lag{};
+  int64_t time_ms = 0;                       // The middle one of its hosts' wall clocks.
+  std::optional<BackupHostnames> hostnames;  // The holder's, if another host's are older.
 };
 
 struct BackupReport {
@@ -43,6 +56,23 @@ struct BackupReport {
   CheckpointNumber knows_after = 0;  // It could go on from any object of this checkpoint or a later one.
   std::optional<BackupHead> head;    // Once it has looked in the store.
   std::string trouble;
+  bool passing = false;  // The trouble has not lasted long enough to call for another sender.
+  std::optional<uint64_t> wish_met;
+  std::string head_name;  // If this host has stored that object itself.
+  int64_t time_ms = 0;    // Its wall clock.
+  std::string hostnames_edition;
+};
+
+// Labels choose VMs for backups, so hosts keep them for a rebuild of the lease store.
+struct KeptLabels {
+  struct Label {
+    std::string key;
+    std::string value;
+  };
+
+  Generation generation;  // These two are of a record that had them.
+  int64_t revision = 0;
+  std::vector<Label> labels;
 };
 
 // From a holder to each host with replicas of its VMs, once a second.

@@ -73,13 +73,15 @@ inline constexpr Reason kNoOriginal{"no_original"};
 inline constexpr Reason kCopyUnprotected{"copy_unprotected"};
 inline constexpr Reason kCannotFence{"cannot_fence"};  // The original has an HTTP outlet.
 
-// Backups. Only `keel` gives the last four.
+// Backups. Only `keel` gives the last five.
 inline constexpr Reason kDrill{"drill"};  // The VM is a drill, which can never pay.
 inline constexpr Reason kNotBackedUp{"not_backed_up"};
 inline constexpr Reason kWrongKey{"wrong_key"};
 inline constexpr Reason kObjectMissing{"object_missing"};
 inline constexpr Reason kObjectDamaged{"object_damaged"};
 inline constexpr Reason kNoSuchInstant{"no_such_instant"};  // The store has nothing whole that is so early.
+inline constexpr Reason kAmbiguous{
+    "ambiguous"};  // A name could mean several VMs, or a time several instants.
 
 // Resolving a call to an HTTP outlet.
 inline constexpr Reason kNotInDoubt{"not_in_doubt"};

@@ -147,8 +147,10 @@ struct VmStatus {
   // The id of its latest restart, if its program can make no call, and no VM has ever called it.
   std::optional<uint64_t> no_calls_since;
   bool drill = false;  // It was restored only to be looked at, and nothing of its reaches an outlet.
-  std::optional<BackupStatus> backup;                 // Nothing unless it is chosen for backups.
-  bool worth_backing_up = false;                      // It is known to be neither a drill nor half imported.
+  std::optional<bool> unstarted;       // It is a copy that has never been started. 0.5.0 does not say.
+  VmId replaces;                       // It is a held copy of this ended VM, whose name it has.
+  std::optional<BackupStatus> backup;  // Nothing unless it is chosen for backups.
+  bool worth_backing_up = false;       // It is known to be neither a drill nor half imported.
   std::optional<std::vector<PendingOutput>> pending;  // A holder of 0.5.0 does not say.
 };
 
@@ -186,6 +188,7 @@ struct ReplicaStatus {
   bool mending = false;        // It is damaged, and may yet be whole with all of its log.
   // Its host's takeover waits for this checkpoint, which was committed and which a quorum lacks.
   CheckpointNumber lost_commit = 0;
+  std::optional<KeptLabels> labels;  // Unless its host has a record of the VM that is as new.
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };

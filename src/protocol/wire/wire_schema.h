@@ -81,7 +81,10 @@ KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_erro
 KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),
             (5, bytes_per_s), (6, errors_per_s), (7, latest));
 KEEL_FIELDS(BackupHead, (1, number), (2, base), (3, position), (4, time_ms));
-KEEL_FIELDS(BackupStatus, (1, sender), (2, head), (3, lag), (4, trouble));
+KEEL_FIELDS(BackupStatus, (1, sender), (2, head), (3, lag), (4, trouble), (520, wish_met));
+KEEL_FIELDS(BackupHostnames, (1, edition), (2, json));
+KEEL_FIELDS(KeptLabels::Label, (1, key), (2, value));
+KEEL_FIELDS(KeptLabels, (1, generation), (2, revision), (3, labels));
 KEEL_FIELDS(PendingOutput, (1, outlet), (2, open_swaps), (3, open_calls), (4, calls_in_doubt), (5, awaited));
 KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
@@ -90,12 +93,13 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
             (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel),
             (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
-            (352, worth_backing_up), (420, pending), (500, no_calls_since));
+            (352, worth_backing_up), (420, pending), (500, no_calls_since), (520, unstarted),
+            (521, replaces));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
             (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
-            (19, proposed), (156, mending), (157, lost_commit));
+            (19, proposed), (156, mending), (157, lost_commit), (520, labels));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
             (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
@@ -145,9 +149,11 @@ KEEL_FIELDS(Missing, (1, call), (2, tries), (250, name));
 KEEL_FIELDS(Declined, (1, call));  // 150 and 151 gave the right count.
 KEEL_FIELDS(CallReport, (1, vm), (2, call), (3, sender), (4, sent_before), (5, attempt));
 KEEL_FIELDS(CallReportTaken, (1, vm), (2, call), (3, sender));
-KEEL_FIELDS(BackupOrder, (1, vm), (2, generation), (3, sender), (4, head), (5, stale_base), (6, revision));
+KEEL_FIELDS(BackupOrder, (1, vm), (2, generation), (3, sender), (4, head), (5, stale_base), (6, revision),
+            (520, wish), (521, wish_met), (522, lag), (523, time_ms), (524, hostnames));
 KEEL_FIELDS(BackupOrders, (1, orders));
-KEEL_FIELDS(BackupReport, (1, vm), (2, sends), (3, knows_after), (4, head), (5, trouble));
+KEEL_FIELDS(BackupReport, (1, vm), (2, sends), (3, knows_after), (4, head), (5, trouble), (520, passing),
+            (521, wish_met), (522, head_name), (523, time_ms), (524, hostnames_edition));
 KEEL_FIELDS(BackupReports, (1, reports));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
