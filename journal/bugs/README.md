@@ -11,18 +11,23 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A caller got one byte of its response in a restart](swaps/a-caller-got-one-byte.md)
 - [A dead name server stopped every dial](swaps/a-dead-name-server-stopped-every-dial.md)
 - [A dead second address ended the dial to a distant one](swaps/a-dead-second-address-ended-the-dial.md)
+- [A delete dropped committed swaps and calls](swaps/a-delete-dropped-committed-output.md)
 - [A distant host seemed to lose the bank between pings](swaps/a-distant-host-seemed-to-lose-the-bank.md)
 - [A held swap was made for a caller that waited without reading](swaps/a-caller-that-had-not-read-was-paid.md)
 - [A parting swap was dropped because its socket was in an epoll](swaps/a-parting-swap-in-an-epoll-was-dropped.md)
+- [A program started on an owed list that nobody had acknowledged](swaps/a-program-started-on-an-owed-list.md)
 - [A program that crashed with its memory full lost its last swaps](swaps/full-program-lost-its-last-swaps.md)
 - [A restart between two tries of a call made a swap unknown to its service](swaps/swap-between-two-tries-was-made-unknown.md)
 - [A restart did not wait for a payer that gave other calls up](swaps/a-payer-that-gave-other-calls-up-was-not-awaited.md)
 - [A restart paid held swaps whose callers had given up](swaps/held-swaps-were-paid-when-callers-gave-up.md)
 - [A retry that only polled passed for a parting swap](swaps/a-retry-that-polled-passed-for-a-parting-swap.md)
 - [A retry that timed out at once passed for a parting swap](swaps/a-late-retry-passed-for-a-parting-swap.md)
+- [A thread that a restart held back passed for idle](swaps/a-held-thread-passed-for-idle.md)
 - [After a power cut or a rebuild, a VM waited for an outlet that it did not need](swaps/vm-waited-for-an-outlet-it-did-not-need.md)
 - [An abandonment never reached the program](swaps/an-abandonment-never-reached-the-program.md)
 - [An ended VM hid its unsent swaps](swaps/an-ended-vm-hid-unsent-swaps.md)
+- [An outcome that was read and never recorded was on no list](swaps/a-read-outcome-was-on-no-list.md)
+- [An owed call changed its id, and the list kept a stale outcome](swaps/an-owed-call-changed-its-id.md)
 - [`keel-bank conform` passed broken banks](swaps/conform-passed-broken-banks.md)
 - [One bad address of a name stopped all payments](swaps/one-bad-address-stopped-all-payments.md)
 - [One call that was given up hid the first retry](swaps/one-call-given-up-hid-the-first-retry.md)
@@ -33,23 +38,33 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Swaps aborted a service that had used up its memory](swaps/swaps-aborted-a-full-service.md)
 - [Swaps that the kernel had accepted were dropped](swaps/accepted-swaps-were-dropped.md)
 - [The first look-up of a name came too late](swaps/the-first-look-up-came-too-late.md)
+- [The first process lost its range of numbers](swaps/the-first-process-lost-its-range.md)
 
 ## Clients, requests and replies
 
+- [A 429 after paying freed the key](clients/a-429-after-paying-freed-the-key.md)
 - [A closed Python client refused a request that had been paid](clients/resend-refused-after-close.md)
+- [A damaged journal passed as sound](clients/a-damaged-journal-passed-as-sound.md)
 - [A forget that was made was called refused](clients/a-forget-that-was-made-was-called-refused.md)
 - [A forked child destroyed the Python client's journal](clients/forked-child-destroys-journal.md)
+- [A held request outlived its key](clients/a-held-request-outlived-its-key.md)
+- [A load balancer was misled](clients/a-load-balancer-was-misled.md)
 - [A number of a reassigned name ran again](clients/a-reassigned-name-ran-again.md)
 - [A paid request got 404](clients/a-paid-request-got-404.md)
 - [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
 - [A receipt of 20 KiB became a final 502](clients/large-reply-became-a-502.md)
+- [A request passed for one of its VM's namesake](clients/a-request-passed-for-its-namesakes.md)
 - [A request that was passed on late paid again in a new VM](clients/a-late-request-paid-in-a-new-vm.md)
+- [A resend was another request](clients/a-resend-was-another-request.md)
 - [A retry ran again in a new VM of the same name](clients/a-retry-ran-in-a-new-vm.md)
 - [A stale id shut clients out while etcd was down](clients/a-stale-id-shut-clients-out.md)
 - [A stop during a failover forgot a caller that was away](clients/a-failover-forgot-an-absent-caller.md)
 - [A timeout came together with its outcome](clients/a-timeout-came-with-its-outcome.md)
+- [A wrong clock freed a hostname](clients/a-wrong-clock-freed-a-hostname.md)
+- [Abandoning kept the keys of requests that never ran, and missed others](clients/abandoning-kept-keys-and-missed-requests.md)
 - [An abandoned request ran later](clients/an-abandoned-request-ran-later.md)
 - [An answered send ran again after a forget](clients/an-answered-send-ran-again-after-a-forget.md)
+- [An assigned name had lost its floor](clients/an-assigned-name-had-lost-its-floor.md)
 - [An unknown Transfer-Encoding ran an empty request](clients/unknown-transfer-coding.md)
 - [Asking for a VM's id held requests up](clients/asking-for-an-id-held-requests-up.md)
 - [Callers could hold more than their share](clients/callers-could-hold-more-than-their-share.md)
@@ -62,8 +77,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [No answer ever came over a slow line](clients/client-on-a-slow-line.md)
 - [One caller could take a host's connections and memory](clients/one-caller-took-a-whole-host.md)
 - [One crash lost a key's age](clients/one-crash-lost-a-keys-age.md)
+- [Python's `call` repeated a copy](clients/a-python-call-repeated-a-copy.md)
 - [The journal's file held nothing after a crash, and a backup dropped its lock](clients/journal-file-lacks-requests.md)
 - [The Python client overran its timeout after a large reply](clients/a-timeout-was-ignored-behind-large-replies.md)
+- [The room for keys filled needlessly](clients/the-room-for-keys-filled-needlessly.md)
 - [Two `keel vm send` drew one number](clients/two-sends-drew-one-number.md)
 - [Waiting requests filled the link](clients/waiting-requests-filled-the-link.md)
 
@@ -91,9 +108,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A sick primary let go too late, or never](failover/sick-primary-let-go-too-late.md)
 - [A silent host had the lease store to itself](failover/a-silent-host-had-the-lease-store-to-itself.md)
 - [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
+- [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
 - [A very distant backup prevents a failover](failover/a-very-distant-backup-prevents-a-failover.md)
 - [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
 - [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
+- [A VM that only makes calls waited for every bank](failover/a-vm-that-only-calls-waited-for-every-bank.md)
 - [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
 - [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
 - [Equal loss on all links deposed primaries](failover/equal-loss-deposed-primaries.md)
@@ -104,7 +123,6 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Readers of status prevented a failover](failover/status-readers-prevented-failover.md)
 - [Two emptied backups were never refilled](failover/two-emptied-backups-were-never-refilled.md)
 - [Two hosts that were cut off together vouched for each other](failover/two-cut-off-hosts-vouched-for-each-other.md)
-- [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
 
 ## Disks and stores
 
@@ -117,6 +135,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A disk whose reads hung silenced a guest](storage/hung-reads-silenced-a-guest.md)
 - [A full disk kept its old store under the mount](storage/a-full-disk-kept-its-old-store-under-the-mount.md)
 - [A full store could not sweep](storage/a-full-store-could-not-sweep.md)
+- [A given-up volume passed for the store's place](storage/a-given-up-volume-passed-for-the-place.md)
 - [A good disk that came back was overwritten](storage/a-good-disk-that-came-back-was-overwritten.md)
 - [A host cannot start on a full XFS that holds a copy of its store](storage/no-start-on-a-full-xfs-beside-a-copy.md)
 - [A host whose disk hung passed for well, and was chosen first](storage/hung-disk-passed-for-well.md)
@@ -127,6 +146,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A passing read error ended a VM](storage/a-passing-read-error-ended-a-vm.md)
 - [A returning volume needs room for two stores](storage/a-returning-volume-needs-room-for-two-stores.md)
 - [A second mount moved nothing](storage/a-second-mount-moved-nothing.md)
+- [A second move of a store moved nothing](storage/a-second-move-of-a-store-moved-nothing.md)
 - [A store left its old copy under the mount](storage/a-store-left-its-copy-under-the-mount.md)
 - [A sweep that was behind silenced every VM of its host](storage/sweep-holds-every-vm.md)
 - [After a restart on a full XFS, a store could not use its reserve](storage/a-restart-on-a-full-xfs-lost-the-reserve.md)
@@ -143,8 +163,15 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Rebuilds, restores, exports and imports
 
+- [`--replace` gave wrong reasons, or did nothing](recovery/replace-gave-wrong-reasons-or-did-nothing.md)
+- [A copy from before the first call was not held](recovery/a-copy-from-before-the-first-call-was-not-held.md)
 - [A copy of a copy ran with nothing to accept](recovery/second-copy-runs-unaccepted.md)
+- [A copy took its own mark for another's](recovery/a-copy-took-its-own-mark-for-another.md)
+- [A deleted original paid beside its copy](recovery/a-deleted-original-paid-beside-its-copy.md)
+- [A failed fence freed the copy](recovery/a-failed-fence-freed-the-copy.md)
 - [A forced recovery chose a replica that could never take over](recovery/recover-chooses-a-non-member.md)
+- [A forced recovery fenced the bank too late](recovery/a-recovery-fenced-the-bank-too-late.md)
+- [A forced recovery hid its taken requests](recovery/a-recovery-hid-its-taken-requests.md)
 - [A halted original was paused for good by the next power cut](recovery/halted-original-wedges.md)
 - [A lost host that nobody remembered blocked a second rebuild](recovery/a-forgotten-lost-host-blocked-a-rebuild.md)
 - [A paused VM was not exported if its primary was down](recovery/paused-vm-is-not-exported.md)
@@ -158,6 +185,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A restore failed on new machines](recovery/a-restore-failed-on-new-machines.md)
 - [A restored VM waited for an outlet that it never had](recovery/restored-vm-waits-for-strange-outlets.md)
 - [A resumed import kept a damaged page](recovery/resumed-import-keeps-damage.md)
+- [A second copy was not told of the first](recovery/a-second-copy-was-not-told-of-the-first.md)
 - [A second rebuild started a stopped VM](recovery/a-second-rebuild-started-a-stopped-vm.md)
 - [A slow export left plain pages on the disk](recovery/slow-export-left-plain-pages.md)
 - [After a restore, two VMs ran under one name](recovery/two-vms-of-one-name.md)
@@ -166,6 +194,9 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An import or an export exited 0 and was useless](recovery/import-and-export-that-do-nothing.md)
 - [An import paid open swaps without being started](recovery/copy-pays-before-its-start.md)
 - [An overtaken rebuild exited 0, and every VM stayed paused](recovery/overtaken-rebuild-succeeds.md)
+- [Dropping a copy's memory ran its program](recovery/dropping-a-copys-memory-ran-it.md)
+- [Given-up hosts went on paying by HTTPS](recovery/given-up-hosts-paid-by-https.md)
+- [Hosts that were given up called another VM](recovery/given-up-hosts-called-another-vm.md)
 - [Replicas that returned after a rebuild were ignored](recovery/returning-replicas-are-ignored.md)
 - [Two lost etcd members of five could not be replaced](recovery/two-of-five-etcd-members-could-not-rejoin.md)
 - [`vm recover` gave up a replica that was being mended](recovery/recover-gave-up-a-replica-that-was-being-mended.md)
@@ -174,17 +205,30 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## The guest's kernel and services
 
-- [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
 - [A batch of requests waited for minutes](guests/a-batch-waited-for-minutes.md)
+- [A busy thread took SIGTERM](guests/a-busy-thread-took-sigterm.md)
+- [A child's limit on descriptors stopped all requests](guests/a-childs-limit-stopped-all-requests.md)
 - [A closed standard stream ended guests](guests/a-closed-standard-stream-ended-guests.md)
+- [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
+- [A crashed worker's half response was kept](guests/a-crashed-workers-half-response-was-kept.md)
+- [A fork that only read killed its VM](guests/a-fork-that-only-read-killed-its-vm.md)
 - [A health check kept a batch waiting](guests/a-health-check-kept-a-batch-waiting.md)
 - [A kill lost waiting swaps, and left robust mutexes locked](guests/a-kill-bypassed-the-kernel.md)
+- [A killed worker took the next job](guests/a-killed-worker-took-the-next-job.md)
+- [A line break could forge a row of a table](guests/a-line-break-forged-a-row.md)
+- [A listing skipped files that were being replaced](guests/a-listing-skipped-replaced-files.md)
 - [A log that linked to /dev/stdout filled the disk](guests/links-to-devices.md)
+- [A long stop makes a supervisor kill its worker](guests/a-long-stop-makes-a-supervisor-kill-its-worker.md)
 - [A Node job that ended was run again](guests/node-aborts-at-exit.md)
+- [A refused malloc unmapped the program's other memory](guests/a-refused-malloc-unmapped-other-memory.md)
 - [A robust mutex in a file stayed locked for the next program](guests/robust-mutex-outlived-its-program.md)
 - [A robust mutex never reported its dead owner](guests/robust-mutex-stays-locked.md)
 - [After a real reboot, a VM with threads never ran again](guests/turn-ends-before-the-boot.md)
+- [After exec, a swap got 200 and was never made](guests/after-exec-a-swap-was-never-made.md)
+- [All loopback addresses were one](guests/all-loopback-addresses-were-one.md)
 - [An awaited request was still shut out](guests/an-awaited-request-is-still-shut-out.md)
+- [An early response cut its request off](guests/an-early-response-cut-its-request-off.md)
+- [An idle service was cut too often on a busy host](guests/an-idle-service-was-cut-too-often.md)
 - [Calls that did not fit kept the disk's room](guests/calls-that-do-not-fit.md)
 - [Calls that ended a guest, or half happened, at its limits](guests/last-ways-for-a-call-to-end-a-guest.md)
 - [Dear requests amid cheap ones ended a service](guests/dear-requests-ended-a-service.md)
@@ -197,23 +241,33 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Garbage ended a service whose requests fitted](guests/garbage-ended-a-service.md)
 - [Growing a mapped file killed the guest](guests/growing-a-mapped-file.md)
 - [Handlers that slept before they allocated ended a service](guests/sleeping-handlers-ended-a-service.md)
+- [Java took its children for dead](guests/java-took-its-children-for-dead.md)
 - [Long polls held up a service](guests/long-polls-held-up-a-service.md)
 - [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
 - [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
+- [mremap killed a program that fitted](guests/mremap-killed-a-program-that-fitted.md)
 - [mremap of a private mapping showed zeros for the file](guests/mremap-shows-zeros.md)
 - [Node's `process.memoryUsage()` threw](guests/node-could-not-read-its-memory.md)
+- [Opening /dev/stdout ignored its flags](guests/dev-stdout-ignored-its-flags.md)
 - [Ordinary programs and roots were refused](guests/ordinary-programs-refused.md)
+- [Private mappings showed stale bytes](guests/private-mappings-showed-stale-bytes.md)
 - [sendfile cut a copy at 64 KiB](guests/sendfile-stops-early.md)
 - [Sleeping handlers passed for long polls, and ended a service](guests/sleepers-passed-for-long-polls.md)
+- [Sockets and set-ID bits ignored users](guests/sockets-and-set-id-bits-ignored-users.md)
 - [Stores to a shared mapping were lost after a failed call](guests/stores-lost-after-a-failed-call.md)
+- [The kernel was loaded over a mapping](guests/the-kernel-was-loaded-over-a-mapping.md)
 - [The monotonic clock went back to zero at a restart](guests/monotonic-clock-went-back-at-a-restart.md)
 - [The request that others waited for was shut out](guests/awaited-request-was-shut-out.md)
+- [There was no /dev/shm](guests/there-was-no-dev-shm.md)
 - [What a service had sent was dropped when it left](guests/service-leaves-early.md)
 
 ## Restarts, jobs and rollouts
 
 - [A busy service was refused a restart at a healthy bank](releases/busy-service-cannot-restart.md)
 - [A computing service was ended before it booked a payment](releases/a-computing-service-was-ended-before-it-booked.md)
+- [A copied batch returned with its root](releases/a-copied-batch-returned-with-its-root.md)
+- [A copy within its limit was refused](releases/a-copy-within-its-limit-was-refused.md)
+- [A cut layer was filled with zeros](releases/a-cut-layer-was-filled-with-zeros.md)
 - [A failed apply left two groups on different releases](releases/a-failed-apply-left-two-groups-apart.md)
 - [A failed apply ran a finished job again](releases/apply-runs-a-finished-job-again.md)
 - [A failed rehearsal passed if the old program wrote much meanwhile](releases/rehearsal-passed-on-a-lost-disk.md)
@@ -221,9 +275,16 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A job that had been stopped still failed an apply](releases/a-stopped-job-still-failed-an-apply.md)
 - [A job that handled SIGTERM and finished ran again](releases/job-that-handled-sigterm-ran-again.md)
 - [A job that has waited for a request runs again](releases/a-job-that-waited-for-a-request-runs-again.md)
+- [A job that never ran counted as run](releases/a-job-that-never-ran-counted-as-run.md)
 - [A large root could not be passed on](releases/a-large-root-could-not-be-passed-on.md)
+- [A late apply acted on its old plan](releases/a-late-apply-acted-on-its-old-plan.md)
+- [A mode, a secret or going back ran a job again](releases/a-mode-or-a-secret-ran-a-job-again.md)
+- [A new image moved HOME](releases/a-new-image-moved-home.md)
+- [A new root kept the old hard links](releases/a-new-root-kept-the-old-hard-links.md)
+- [A new time repeated a copy, and so did age](releases/a-new-time-repeated-a-copy.md)
 - [A program counted as up before it was loaded](releases/program-was-up-before-it-ran.md)
 - [A program that its host held back counted as up](releases/held-program-counted-as-up.md)
+- [A program was killed while it waited for an outlet](releases/a-silent-outlet-used-up-the-grace.md)
 - [A read error dropped a deleted file](releases/a-read-error-dropped-a-deleted-file.md)
 - [A refused file split a group](releases/a-refused-file-split-a-group.md)
 - [A release that nothing had tried became the way back](releases/an-unprobed-release-became-the-way-back.md)
@@ -234,6 +295,8 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A restart that changed nothing dropped the release before](releases/unchanged-restart-made-a-release.md)
 - [A restart undid what a quiet program had written](releases/restart-undid-quiet-writes.md)
 - [A restart's grace cut off the swaps of a program that had ended](releases/grace-cut-off-last-swaps.md)
+- [A restored record revived a finished rollout](releases/a-restored-record-revived-a-rollout.md)
+- [A rollout blamed a release for a silent HTTPS bank](releases/a-rollout-blamed-a-release-for-a-silent-callee.md)
 - [A root with a damaged header lost a file](releases/damaged-tar-header.md)
 - [A rotated or emptied batch was paid twice](releases/rotated-batch-was-paid-twice.md)
 - [A second apply made the bad release the way back](releases/two-applies-leave-the-bad-release.md)
@@ -249,18 +312,26 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Alternating jobs never ran again](releases/alternating-jobs-never-ran-again.md)
 - [An apply after a rollback paid twice, or replaced the guest's data](releases/apply-after-a-rollback.md)
 - [An apply blamed a release for a slow bank, and a VM for an old crash](releases/apply-blames-the-wrong-thing.md)
+- [An apply ended jobs that nobody had named](releases/apply-ended-jobs-that-nobody-had-named.md)
 - [An apply exited with 0 and pruned beside a crashed VM](releases/apply-prunes-beside-a-dead-vm.md)
 - [An apply overlooked a restart that waited for a start](releases/apply-overlooked-a-restart-that-waited.md)
 - [An apply passed a bad release that no request had reached](releases/apply-passes-an-idle-bad-release.md)
+- [An earlier root removed an unpaid batch](releases/an-earlier-root-removed-an-unpaid-batch.md)
 - [An unchanged root brought back a batch that was paid](releases/unchanged-root-brings-back-a-paid-batch.md)
+- [An unknown entry spoilt an index](releases/an-unknown-entry-spoilt-an-index.md)
+- [An unlisted disk gained and lost batches](releases/an-unlisted-disk-gained-and-lost-batches.md)
+- [An upgrade began a batch again](releases/an-upgrade-began-a-batch-again.md)
 - [Applying an earlier partial root undid the release after it](releases/partial-root-undoes-another.md)
 - [Arguments near their limit made every restart by policy fail](releases/full-arguments-broke-the-policy.md)
 - [Calls that a restart held after SIGTERM were paid behind the books](releases/held-calls-were-paid-after-sigterm.md)
+- [Going back cut the declared grace short](releases/going-back-cut-the-grace-short.md)
 - [Going back did not return an overwritten ledger](releases/going-back-keeps-the-overwritten-ledger.md)
+- [Going back kept a file that was only opened](releases/going-back-kept-an-opened-file.md)
 - [In a failover, a restart read its program from the operator's machine](releases/restart-read-a-local-file.md)
 - [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
 - [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
 - [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)
+- [Roots and copies lost times](releases/roots-and-copies-lost-times.md)
 - [Small roots cost a host gigabytes, or its commands a minute](releases/roots-that-cost-the-host.md)
 - [The old file could not take back an interrupted overwrite](releases/an-overwrite-kept-the-old-file-from-going-back.md)
 - [`vm start` exited with 0 although the new program had failed](releases/start-hid-a-failed-restart.md)
@@ -280,9 +351,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A host without the record skipped the guard of a delete](operations/a-host-without-the-record-skipped-the-guard-of-a-delete.md)
 - [A late change undid later ones](operations/a-late-change-undid-later-ones.md)
 - [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
+- [A renewal overwrote the hosts' settings](operations/a-renewal-overwrote-the-hosts-settings.md)
 - [A repeated change was answered wrongly](operations/a-repeated-change-was-answered-wrongly.md)
 - [A restart ended a cordon](operations/a-restart-ended-a-cordon.md)
 - [A restart ended a removal](operations/a-restart-ended-a-removal.md)
+- [A restore's last block failed for a VM that makes calls](operations/a-restores-last-block-lacked-calls.md)
 - [A slow create landed after a delete](operations/a-slow-create-lands-after-a-delete.md)
 - [A stopped VM was deleted with its swaps while the bank hung](operations/a-stopped-vm-was-deleted-with-its-swaps.md)
 - [A timed-out start could land after a stop](operations/a-timed-out-start-could-land-after-a-stop.md)
@@ -298,12 +371,15 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Nobody was paged when all of a VM's hosts were down](operations/nobody-was-paged-for-dead-hosts.md)
 - [One SIGTERM to the process group counted as two](operations/one-sigterm-counted-as-two.md)
 - [The installed manual had broken links](operations/the-installed-manual-had-broken-links.md)
+- [The tests needed a program that nothing installed](operations/the-tests-needed-faketime.md)
+- [`vm set` exited with 4 after a change](operations/vm-set-exited-4-after-a-change.md)
 
 ## Certificates, secrets and the audit trail
 
 - [A gate whose own certificate was revoked learnt no more](security/gate-shut-itself-out.md)
 - [A host that returned served a revoked certificate](security/returning-host-serves-the-revoked.md)
 - [A host went on showing its old certificate, and took another host's](security/old-ticket-after-reload.md)
+- [A key was bound to the wrong things](security/a-key-was-bound-to-the-wrong-things.md)
 - [A late revocation covered the new certificate](security/a-late-revocation-covered-the-new-certificate.md)
 - [A member's revoked key worked at the peer ports](security/a-members-revoked-key-worked-at-the-peer-ports.md)
 - [A revocation trusted a silent older host](security/a-revocation-trusted-a-silent-older-host.md)
@@ -314,11 +390,15 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An outlet's certificate could expire with no alert](security/an-outlets-certificate-expired-unannounced.md)
 - [An outlet's intermediate authority was not trusted](security/an-intermediate-authority-was-not-trusted.md)
 - [An upgraded cluster had no gates, and nothing said so](security/upgraded-cluster-had-no-gates.md)
+- [Clients shut a gateway out](security/clients-shut-a-gateway-out.md)
 - [Encrypting a machine hid its etcd member and audit trail](security/encrypting-a-machine-hid-its-etcd-member.md)
 - [Expired certificates could not be renewed](security/expired-certificates-could-not-be-renewed.md)
+- [Exposing a VM again dropped its client CA](security/exposing-again-dropped-the-client-ca.md)
 - [Handshakes go newest first](security/handshakes-newest-first.md)
+- [Many hostnames stalled every host](security/many-hostnames-stalled-every-host.md)
 - [Many secrets stalled a host](security/many-secrets-stalled-a-host.md)
 - [Repeating a replacement of the authority cut the hosts off](security/repeating-a-replacement-of-the-authority-cut-hosts-off.md)
+- [Repeats of one key stalled a host](security/repeats-of-one-key-stalled-a-host.md)
 - [Replacing the authority needed the key that had just been revoked](security/replacing-the-authority-needed-the-revoked-key.md)
 - [Retired hosts took the audit trail with them](security/retired-hosts-took-audit-lines.md)
 - [Secrets outlived their release, and showed in two places](security/secrets-outlived-their-release.md)
@@ -338,3 +418,43 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An older survivor said that no force was needed](upgrades/an-older-survivor-said-that-no-force-was-needed.md)
 - [Below level 5, one restart started its program twice](upgrades/restart-ran-twice-below-level-5.md)
 - [The runbook's upgrade left the operator's command behind](upgrades/old-command-after-the-upgrade.md)
+
+## Calls to HTTPS services and other VMs
+
+- [A 303 after a payment ended as the kernel's 404](calls/a-redirect-ended-as-a-404.md)
+- [A busy service had all its calls refused](calls/a-busy-service-had-all-calls-refused.md)
+- [A call on the owed list lost its key](calls/an-owed-call-lost-its-key.md)
+- [A held retry outlived its key](calls/a-held-retry-outlived-its-key.md)
+- [A key was forgotten after 1,024 later calls](calls/a-key-was-forgotten-after-1024-calls.md)
+- [A proxy's 5xx freed a payment's key](calls/a-proxys-5xx-freed-the-key.md)
+- [A quoted credential reached the guest](calls/a-quoted-credential-reached-the-guest.md)
+- [A response that was cut off passed as whole](calls/a-cut-response-passed-as-whole.md)
+- [A retry got a copy of an old refusal](calls/a-retry-got-an-old-refusal.md)
+- [A revoked certificate left calls in doubt](calls/a-revoked-certificate-left-calls-in-doubt.md)
+- [A second use of a key erased the first](calls/a-second-use-erased-a-key.md)
+- [A slow bank lifted a service's concurrency](calls/a-slow-bank-lifted-the-concurrency.md)
+- [A suspended host's clock made an expired key look young](calls/a-suspended-clock-made-a-key-young.md)
+- [An outlet's new kind stranded its calls](calls/an-outlets-new-kind-stranded-calls.md)
+- [Another account's payment got the first one's 200](calls/another-accounts-call-got-a-200.md)
+- [Calls ended in doubt needlessly](calls/calls-ended-in-doubt-needlessly.md)
+- [Keel's own key was no UUID](calls/keels-key-was-no-uuid.md)
+- [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
+- [The owed list kept a call's old outcome](calls/the-owed-list-kept-old-outcomes.md)
+- [Unread responses were dropped](calls/unread-responses-were-dropped.md)
+
+## Backups
+
+- [A damaged newest object left no advice](backups/a-damaged-newest-object-left-no-advice.md)
+- [A name meant the wrong VM](backups/a-name-meant-the-wrong-vm.md)
+- [A rebuild of the lease store ended backups in silence](backups/a-rebuild-ended-backups.md)
+- [A restore had stale labels and hostnames](backups/a-restore-had-stale-labels-and-hostnames.md)
+- [A restore of a restored VM did nothing](backups/a-restore-of-a-restored-vm-did-nothing.md)
+- [A restore of many had a deleted VM, or lacked a real one](backups/a-restore-of-many-had-the-wrong-vms.md)
+- [A restore took the history that a recovery had given up](backups/a-restore-took-the-history-that-was-given-up.md)
+- [A wrong clock dropped history, and hid the lag](backups/a-wrong-clock-dropped-history.md)
+- [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
+- [Hosts believed the store](backups/hosts-believed-the-store.md)
+- [Passing errors failed restores and bases, and a stalled sender stayed too long](backups/passing-errors-and-a-stalled-sender.md)
+- [`prune` dropped a VM that had come back](backups/prune-dropped-a-vm-that-came-back.md)
+- [`prune` said "dropped" while every byte stayed](backups/prune-said-dropped-of-versions-that-stayed.md)
+- [`verify` checked another store](backups/verify-checked-another-store.md)
