@@ -152,3 +152,18 @@ def test_vms_that_call_each_other_as_they_close_end_in_turn(c, root):  # noqa: F
         restarts = list(pool.map(lambda one: one.restart("--up-after", 0), tills))
     assert [(done.returncode, done.stderr) for done in restarts if done.returncode] == []
     assert [one.booked() for one in tills] == [names, names]
+
+
+def test_a_restart_lets_in_the_call_back_for_which_a_request_waits(c, root):  # noqa: F811
+    add_vm_outlets(c, "till", "ledger")
+    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
+    Cashier(c, "ledger").create(root, "--outlet", "till", "--env", "OUTLET=till", "--env", "CALLS_BACK=1")
+    c.keel("vm", "stop", "ledger")
+    with ThreadPoolExecutor() as pool:
+        paid = pool.submit(till.ask, "/pay?alice")
+        till.wait(lambda vm: vm["open_calls"])
+        restart = pool.submit(till.restart, "--up-after", 0)
+        till.wait(lambda vm: vm["restarting"] == "finishing")
+        c.keel("vm", "start", "ledger")
+        paid.result()
+    assert (restart.result().returncode, till.booked()) == (0, ["alice"])

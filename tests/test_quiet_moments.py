@@ -43,3 +43,12 @@ def test_an_outcome_that_was_read_and_never_booked_is_listed_and_holds_nothing_u
     assert (till.booked(), c.vm(till.name)["owed_swaps"]) == ([], 0)
     assert "keel vm swaps" not in keel(c, "status").stdout
     c.keel("vm", "delete", till.name)
+
+
+def test_outcomes_that_were_read_long_ago_are_counted(till):
+    c = till.c
+    till.ask("/transfer")
+    c.wait_for_vm(till.name, lambda vm: vm["swaps_issued"] > 1100, timeout=120)
+    assert till.refusal("--finish-within", 0, "--grace", 0) == "held"
+    listed = c.keel("vm", "swaps", till.name)["swaps"]
+    assert sum(swap.get("unlisted", 1) for swap in listed) == c.vm(till.name)["swaps_issued"] > len(listed)

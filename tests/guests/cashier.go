@@ -7,6 +7,7 @@
 //	/keep      answers, and pays at SIGTERM
 //	/ponder    answers, pays, and books only an hour later
 //	/transfer  answers, and makes transfers of two payments each, for ever
+//	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set
 //	/health    pays first, if $HEALTH_PAYS is set
 //	/crash     exits with 1
 //
@@ -78,12 +79,11 @@ func main() {
 	fmt.Println("began")
 	kept := make(chan string, 100)
 	for path, action := range map[string]func(string){
-		"/pay":    pay,
-		"/credit": func(string) {},
-		"/note":   func(name string) { add("/queue", name) },
-		"/queue":  func(name string) { add("/queue", name); payLater(name) },
-		"/keep":   func(name string) { kept <- name },
-		"/crash":  func(string) { os.Exit(1) },
+		"/pay":   pay,
+		"/note":  func(name string) { add("/queue", name) },
+		"/queue": func(name string) { add("/queue", name); payLater(name) },
+		"/keep":  func(name string) { kept <- name },
+		"/crash": func(string) { os.Exit(1) },
 		"/ponder": func(name string) {
 			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
 		},
@@ -95,6 +95,11 @@ func main() {
 					book(fmt.Sprint("debit-", n, " credit-", n))
 				}
 			}()
+		},
+		"/credit": func(string) {
+			if os.Getenv("CALLS_BACK") != "" {
+				pay("call-back")
+			}
 		},
 		"/health": func(string) {
 			if os.Getenv("HEALTH_PAYS") != "" {

@@ -2,6 +2,7 @@
 
 #include "base/protobuf.h"
 #include "protocol/devices/releases.h"
+#include "protocol/ports/consumed.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/secrets.h"
@@ -247,25 +248,32 @@ std::vector<Debt> Debts::read_by_present(const Owing& owing, const std::vector<D
     }
     by_id.emplace(debt->id, std::move(*debt));
   }
-  // The earlier ones are only counted.
-  const uint64_t before = account_.base + acknowledged_serial();
-  Debt rest{.id = by_id.empty() ? account_.base + owing.last : by_id.begin()->first - 1};
-  rest.count = rest.id - std::min(rest.id, before);
+  std::vector<Debt> read;
+  // Those that the kernel has forgotten are counted, under an id that one of them had.
+  if (owing.list->consumed.size() + owing.list->swaps.size() >= kLeastConsumed) {
+    std::set<uint64_t> used;
+    uint64_t known = 0;
+    for (const Debt& debt : owed) known += used.insert(debt.id).second ? debt.swaps() : 0;
+    for (const auto& [id, debt] : by_id) known += used.insert(id).second ? 1 : 0;
+    if (acknowledged_serial() + known < owing.last) {
+      Debt rest{.id = account_.base + acknowledged_serial() + 1,
+                .count = owing.last - acknowledged_serial() - known};
+      while (used.contains(rest.id)) ++rest.id;
+      read.push_back(rest);
+    }
+  }
+  // A swap or a call that was asked for twice is listed once.
   std::set<uint64_t> calls = listed_calls_;
   std::set<std::pair<std::string, std::optional<uint64_t>>> numbers;
   const auto is_first = [&](const Debt& debt) {
     const bool of_its_call = calls.insert(repeats_.call_of(debt.call())).second;
     return numbers.emplace(debt.outlet, debt.number).second && of_its_call;
   };
-  for (const Debt& debt : owed) {
-    is_first(debt);
-    if (debt.id <= rest.id) rest.count -= std::min(rest.count, debt.swaps());
-  }
-  std::vector<Debt> read;
-  if (rest.count > 0) read.push_back(rest);
+  std::ranges::for_each(owed, is_first);
   for (auto& [id, debt] : by_id) {
     if (is_first(debt)) read.push_back(std::move(debt));
   }
+  std::ranges::sort(read, {}, &Debt::id);
   return read;
 }
 

@@ -88,7 +88,6 @@ class Debts {
   void note_repeat(uint64_t id, uint64_t serial);
   // Whether the call is on the list, or may yet join it. `consumed` is of the latest request for it.
   bool is_listed(uint64_t id, bool consumed) const;
-  uint64_t acknowledged() const { return account_.acknowledged; }
   void acknowledge(uint64_t through);
   // A program answers only for the ones before it, and is not shown what they had read.
   void acknowledge_inherited(uint64_t through) { acknowledge_owed(std::min(through, account_.base)); }

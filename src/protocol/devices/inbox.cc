@@ -361,6 +361,14 @@ std::optional<GuestRequest> Inbox::give(const std::function<bool(const Demand&)>
   return stop_waiting(next.owner, next.ticket);
 }
 
+std::optional<GuestRequest> Inbox::give_from_vm(const std::function<bool(const Demand&)>& fits) {
+  for (const auto& [owner, line] : waiting_) {
+    const GuestRequest& next = line.begin()->second;
+    if (senders::is_vm(owner) && fits(demand_with(next))) return stop_waiting(next.owner, next.ticket);
+  }
+  return std::nullopt;
+}
+
 std::optional<Demand> Inbox::next_demand() const {
   return waiting_.empty() ? std::nullopt : std::optional(demand_with(next_in_line()));
 }

@@ -58,6 +58,7 @@ class Inbox {
   void hold(GuestRequest request);
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
+  std::optional<GuestRequest> give_from_vm(const std::function<bool(const Demand&)>& fits);
   std::optional<Demand> next_demand() const;  // Nothing if no request is waiting.
   void imported();                            // An import has given the journal its whole state.
   void taken(const GuestRequest& request);

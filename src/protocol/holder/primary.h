@@ -172,6 +172,9 @@ class Primary {
   void drive_restart(bool handing_over);
   bool drop_restart_if_over();
 
+  // restart_turns.cc
+  bool needs_call_back();
+
   // primary_debts.cc
   bool knows_owing();
   void forget_owing();
@@ -259,6 +262,7 @@ class Primary {
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   std::optional<Deletion> deletion_;
+  std::optional<Time> callee_silent_since_;  // While one of those two keeps requests waiting.
   bool handing_over_ = false;
   Policy policy_;
   Lifetime life_;

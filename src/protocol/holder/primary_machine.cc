@@ -162,14 +162,16 @@ void Primary::give_requests() {
   if (!machine_) return take_back_requests();
   const std::optional<Vitals> vitals = machine_->vitals();
   if (vitals) old_kernel_ = vitals->old_kernel;
-  if (holds_requests() || !inbox_.has_waiting()) return;
+  const bool only_calls = needs_call_back();
+  if ((holds_requests() && !only_calls) || !inbox_.has_waiting()) return;
   std::function<bool(const Demand&)> fits;
   if (serves_http()) {
     fits = [this, now = places()](const Demand& demand) {
       return inbox_.given_untaken() < kMostUnaccepted && now.admit(demand);
     };
   }
-  while (auto request = inbox_.give(fits)) machine_->deliver(untaken_.emplace_back(std::move(*request)));
+  while (auto request = only_calls ? inbox_.give_from_vm(fits) : inbox_.give(fits))
+    machine_->deliver(untaken_.emplace_back(std::move(*request)));
 }
 
 void Primary::take_back_requests() {

@@ -8,6 +8,23 @@
 
 namespace keel {
 
+// A callee may be silent because its call back is among the requests that are kept waiting. Nothing marks
+// such a call, and other VMs' new work could keep the program busy for ever. So they get in only once it
+// seems stuck.
+bool Primary::needs_call_back() {
+  constexpr Duration kStuck = 2s;
+  const Time now = context_.now();
+  const auto is_silent_vm = [this](const PendingOutput& pending) {
+    return pending.awaited && !context_.ports.outlets.callee_of(pending.outlet).empty();
+  };
+  const bool waits =
+      holds_requests() && serves_http() && std::ranges::any_of(pending_outputs(), is_silent_vm);
+  const bool has_stuck = holds_requests() && callee_silent_since_ && now - *callee_silent_since_ >= kStuck;
+  if (!has_stuck)
+    callee_silent_since_ = waits ? std::optional(callee_silent_since_.value_or(now)) : std::nullopt;
+  return waits && has_stuck;
+}
+
 RestartPhase Restart::announced_phase() const {
   return std::holds_alternative<Announcing>(state_) ? RestartPhase::finishing : phase();
 }

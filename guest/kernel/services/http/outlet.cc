@@ -203,8 +203,8 @@ class Client final : public SocketServer {
     } else if (body_.size() > kMostFormBytes) {
       next.swap = answered(response_text(http::status::payload_too_large, ""));
     } else if (book == books_by_path.end()) {
-      next.swap =
-          answered(response_text(http::status::not_found, "the program has no outlet at this path\n"));
+      next.swap = answered(response_text(http::status::not_found, "the program has no outlet at this path\n",
+                                         "Keel-Error: invalid\r\n"));
     } else if (const auto form = request.method == "POST" ? read_swap_form(body_) : std::nullopt) {
       next.swap = book->second->ask(*form);
       if (!next.swap) {

@@ -8,6 +8,7 @@
 
 #include "kernel/clocks.h"
 #include "kernel/threads.h"
+#include "protocol/ports/consumed.h"
 #include "vm/call_frames.h"
 
 namespace keel::kernel::owed {
@@ -19,8 +20,6 @@ using vm::KernelCall;
 // timed out may yet come back for more than are listed.
 constexpr size_t kMemoryForEach = 16 * KiB;
 constexpr size_t kNamesForEach = 4;  // Of those that are only counted.
-
-constexpr size_t kLeastConsumed = 64;
 
 // It is well within the 5 s for which a restart waits.
 constexpr int64_t kTimeInDoubt = 2 * kSecond;
@@ -179,7 +178,8 @@ void forget_oldest_consumed() {
 
 // It takes no more memory than the entry had, and gives some back while that is short.
 void keep_as_consumed(Entry& entry) {
-  static const size_t kMost = std::min<size_t>(consumed.size(), keel_memory_size() / kMemoryForEach);
+  static const size_t kMost =
+      std::clamp<size_t>(keel_memory_size() / kMemoryForEach, kLeastConsumed, consumed.size());
   const size_t most = memory_is_short ? kLeastConsumed : kMost;
   while (consumed_count - forgotten_count >= most) forget_oldest_consumed();
   entry.slot = consumed_count++ % consumed.size();

@@ -1,0 +1,15 @@
+# A restart held back the call for which it was waiting
+
+**Found by** a tester (a model). Cases: `a-rollout-deadlocks-a-vm-that-is-called-back`.
+
+**How it showed.** A teller's request called a ledger, which called the teller back. Each restart of the teller silenced it for 10 s, and was refused.
+
+**Cause.** The restart kept the call back waiting as a new request, while it waited for the request that needed it.
+
+**Fix.** Once a program has waited 2 s for a callee, it is given other VMs' calls whenever it so waits. Letting them in at once would have let a busy caller keep
+an ordinary service from ever finishing. The time decides only when the restart gets on.
+
+**Cost.** Such a restart keeps requests waiting for 2 s longer. A program that has closed its port at SIGTERM cannot take a call back, and its restart waits
+until one with `--finish-within` takes its place.
+
+**Test.** `test_a_restart_lets_in_the_call_back_for_which_a_request_waits` in tests/test_pending_output.py.
