@@ -20,7 +20,7 @@ import pytest
 from harness import java, wait_for
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import owed
-from test_restart import keel, repeating, start, started
+from test_restart import REFUSED, keel, repeating, start, started
 from test_services import EXAMPLES, parsed
 from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
@@ -93,11 +93,25 @@ class Clerk:
     def left_owing(self):
         return [swap["key"] for swap in owed(self.c, self.name)["swaps"] if swap["program"] == "ended"]
 
+    def acknowledge(self):
+        """As an operator would. Gives whether anything was owed."""
+        listing = owed(self.c, self.name)
+        if ended := [swap["key"] for swap in listing["swaps"] if swap["program"] == "ended"]:
+            self.c.wait_for_vm(self.name, lambda vm: vm["held"])
+            self.acknowledged += ended
+            self.c.keel("vm", "swaps", self.name, acknowledge=listing["through"])
+        return bool(ended)
+
     def restart(self, manner):
+        """Its timers leave no idle moment, so it has to be ended regardless."""
+        done = start(self.c, "restart", self.name, "--env", f"MANNER={manner}", "--finish-within", 5,
+                     program=self.program)
+        assert done.returncode == (REFUSED if self.acknowledge() else 0), done.stderr
+
+    def restart_without_timers(self):
         """It is neither refused nor held, and the old program leaves nothing owed."""
-        before = self.left_owing()
-        started(self.c, "restart", self.name, "--env", f"MANNER={manner}", program=self.program)
-        assert self.left_owing() == before and not self.c.vm(self.name)["held"]
+        started(self.c, "restart", self.name, program=self.program)
+        assert not self.left_owing() and not self.c.vm(self.name)["held"]
 
     def suffer(self, fault, pause):
         if fault == "stop":
@@ -111,11 +125,7 @@ class Clerk:
             self.crashes_begun += 1
             assert self.ask("/crash") is None
             self.crashes_over += 1
-            listing = owed(self.c, self.name)
-            if ended := [swap for swap in listing["swaps"] if swap["program"] == "ended"]:
-                self.c.wait_for_vm(self.name, lambda vm: vm["held"])
-                self.acknowledged += [swap["key"] for swap in ended]
-                self.c.keel("vm", "swaps", self.name, acknowledge=listing["through"])
+            self.acknowledge()
         else:
             self.restart(fault)
         self.await_payments()
@@ -166,7 +176,9 @@ def test_every_swap_is_booked_or_owed_and_no_restart_is_refused(cluster, tmp_pat
             run_lap(c, clerks, dice, pool)
             while time.monotonic() < until:
                 run_lap(c, clerks, dice, pool)
-        list(pool.map(lambda clerk: clerk.restart("idle"), clerks))
+            list(pool.map(lambda clerk: clerk.restart("idle"), clerks))
+            list(pool.map(Clerk.await_payments, clerks))
+            list(pool.map(Clerk.restart_without_timers, clerks))
 
     applied = [entry for entry in c.audit() if entry["kind"] == "applied"]
     assert all(entry["swapped"] for entry in applied)

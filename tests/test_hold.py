@@ -82,6 +82,19 @@ def test_dropping_a_copys_memory_does_not_run_its_program(c, create, tmp_path):
     assert swapped(c) == ["bob"] and "closing" not in copy.console()
 
 
+def test_a_copy_does_not_go_on_with_a_restart_that_had_yet_to_end_its_program(c, create, tmp_path):
+    till = create()
+    with ThreadPoolExecutor() as pool, stalled_bank(c):
+        pool.submit(till.ask, "/pay?alice")
+        till.wait(lambda vm: vm["swaps_issued"] == 1)
+        pool.submit(till.restart, "--finish-within", 60, "--reconciles", "--env", "V=2")
+        till.wait(lambda vm: vm["restarting"] == "finishing" and vm["committed"] == vm["checkpoint"])
+        c.keel("vm", "export", till.name, tmp_path / "export")
+    copy = copy_of(till, tmp_path / "export")
+    assert copy.wait(lambda vm: not vm["restarting"])["program"]["env"] == {}
+    assert "closing" not in copy.console()
+
+
 def test_a_copys_list_has_the_outcomes_that_its_review_found(c, create, tmp_path):
     till = create()
     with stalled_bank(c):

@@ -42,19 +42,23 @@ def keys_at_bank(c, vm):
             if entry["kind"] == "applied" and entry["stream"] == now["streams"][0]["stream"]]
 
 
-def check_books(c, vm, tmp_path, number_in, drops_responses=False):
+def check_books(c, vm, tmp_path, number_in, may_drop=0):
     """Every swap at the bank is in /ledger or on the owed list, and the bank has all that those have.
 
-    Only a program that `drops_responses` may lack one that the list has as read.
+    Up to `may_drop` of them may be listed only as read.
     """
     keys = keys_at_bank(c, vm)
     lines = exported_file(c, vm, "/ledger", tmp_path / "export").split()
     booked = set(map(int, lines))
     assert len(booked) == len(lines)
-    listed = {swap["key"]: swap["number"] for swap in owed(c, vm)["swaps"]}
-    if drops_responses:
-        booked |= {swap["number"] for swap in c.keel("vm", "swaps", vm)["swaps"] if "number" in swap}
-    assert sorted(booked | set(listed.values())) == sorted(listed.get(key) or number_in(key) for key in keys)
+    entries = owed(c, vm)["swaps"]
+    listed = {swap["key"]: swap["number"] for swap in entries if "unlisted" not in swap}
+    at_bank = [listed.get(key) or number_in(key) for key in keys]
+    missing = set(at_bank) - booked - set(listed.values())
+    read = {swap.get("number") for swap in c.keel("vm", "swaps", vm)["swaps"] if swap["program"] == "read"}
+    assert len(missing & read) <= may_drop
+    assert len(missing - read) == sum(swap.get("unlisted", 0) for swap in entries)
+    assert sorted(booked | set(listed.values()) | missing) == sorted(at_bank)
     return set(listed.values())
 
 

@@ -10,6 +10,7 @@ import pytest
 from cashier import Cashier, root  # noqa: F401
 from harness import wait_for
 from https_receiver import Gate, Receiver, reconfigure
+from open_bugs import open_bug
 from test_apply import write_vms
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
@@ -47,7 +48,7 @@ class Payer(Cashier):
                 self.c.keel("vm", "start", "ledger")
         else:
             gate = Gate()
-            self.receiver.scripts["/v1/credit"] = [gate] * 100
+            self.receiver.scripts["/v1/credit"] = [gate] * 1000
             try:
                 yield
             finally:
@@ -119,6 +120,36 @@ def test_a_rollout_does_not_blame_its_release_for_it(c, till, tmp_path):
     with till.silence():
         rollout = keel(c, "apply", file, "--yes")
     assert rollout.returncode == UNKNOWN and "waiting for an outlet" in rollout.stderr
+
+
+@pytest.fixture
+def poller(c, root, tmp_path_factory):  # noqa: F811
+    with Receiver(c, tmp_path_factory.mktemp("receiver")) as receiver:
+        yield lambda **env: Payer(c, root, receiver.add_outlets(), KINDS["keyed call"] | env)
+
+
+def test_reads_that_time_out_do_not_use_up_the_grace(poller):
+    test_the_grace_stands_still_for_it(poller(POLL_MS="300"))
+
+
+@open_bug("a long poll keeps a program that ignores SIGTERM from being killed")
+def test_a_long_poll_does_not_stop_the_grace(poller):
+    till = poller(POLL_MS="600000", STUBBORN="1")
+    with till.silence():
+        assert till.restart("--grace", 1, "--up-after", 0, "--timeout", 15).returncode == 0
+
+
+def test_a_slow_bank_does_not_excuse_a_release_that_answers_badly(c, root, tmp_path):  # noqa: F811
+    till = Payer(c, root, None, {})
+    c.bank("behave", reply_ms=[1500, 1501])
+    file = till.declare(tmp_path, "till", env={"V": "2"}, health="/missing", start_within_s=8,
+                        reconciles=True)
+    c.keel("vm", "set", "till", "--reconciles")
+    with ThreadPoolExecutor() as pool:
+        rollout = pool.submit(keel, c, "apply", file, "--yes")
+        till.wait(lambda vm: vm["program"]["env"] == {"V": "2"})
+        till.ask("/transfer")
+    assert (rollout.result().returncode, c.vm("till")["program"]["env"]) == (REFUSED, {})
 
 
 def test_a_later_silence_does_not_use_up_the_grace(c, root):  # noqa: F811

@@ -71,10 +71,11 @@ def start_payer(c, vm, manner, tmp_path):
 
 def unbooked(c, vm, tmp_path):
     """The numbers on the owed list, which must have all that the payer has not booked."""
-    # The others time out, cancel their calls, or exit with 0 while their workers go on.
-    drops_responses = vm not in ("busy", "busygraceful", "stubborn", "sleepy", "mixed", "reformed",
-                                 "relapsed", "away", "gave-up")
-    return check_books(c, vm, tmp_path, lambda key: int(key[19:]), drops_responses)  # After the time.
+    # These give calls up, or exit with 0 amid their work, so each worker may have dropped a response.
+    is_hasty = vm in ("forgetful", "lapsed", "reconciles", "unhurried", "unheeding", "busycancelling",
+                      "busypersistent", "busylingering")
+    # A key has its number after the time.
+    return check_books(c, vm, tmp_path, lambda key: int(key[19:]), may_drop=8 if is_hasty else 0)
 
 
 @pytest.mark.parametrize("manner", [
@@ -83,6 +84,7 @@ def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, s
     vm = f"busy{manner}"
     start_payer(c, vm, manner, tmp_path)
     c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 20)
+    assert refusal(c, vm, program="/payer") == "swaps_owed"  # It could be amid a transfer at any moment.
     restart = start(c, "restart", vm, "--finish-within", 0.5, program="/payer")
     assert bool(unbooked(c, vm, tmp_path)) == c.vm(vm)["held"] == (restart.returncode != 0)
     assert restart.returncode == 0 or manner != "graceful"

@@ -40,7 +40,8 @@ def test_a_service_that_was_stopped_before_it_booked_a_payment_is_not_ended(c, t
     assert restart_refusal(c, "ponders", program="/app") == "swaps_owed"  # It never pauses.
     assert restart_refusal(c, "ponders", "--finish-within", 0, program="/app") == "held"
     listed = {swap["number"] for swap in owed(c, "ponders")["swaps"]}
-    assert {*range(booked(c, "ponders", tmp_path) + 1, c.vm("ponders")["swaps_issued"] + 1)} <= listed
+    issued, in_books = c.vm("ponders")["swaps_issued"], booked(c, "ponders", tmp_path)
+    assert {*range(1, in_books + 1)} | listed == {*range(1, issued + 1)} and issued - in_books <= 1
 
 
 def test_a_service_that_computes_before_it_books_a_payment_is_waited_for(c, tmp_path):

@@ -463,7 +463,7 @@ Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, ui
 }
 
 bool is_failed_restart(const Error& error) {
-  return error.code == Errc::conflict && error.is(reason::kKeepsOldProgram);
+  return error.code == Errc::conflict && (error.is(reason::kKeepsOldProgram) || error.is(reason::kHeld));
 }
 
 Result<Json> body_json(const HttpResponse& response) { return parse_json(response.body); }

@@ -12,6 +12,7 @@
 //	/crash     exits with 1
 //
 // With $QUEUE_FIRST it listens only once its queue is paid. With $CLOSE_MS it gives up so long after SIGTERM.
+// With $POLL_MS it keeps sending its outlet a GET with that timeout. With $STUBBORN it ignores SIGTERM.
 // With $SAVES_ONLY it leaves what it has kept in /queue, unpaid.
 package main
 
@@ -75,6 +76,14 @@ func payLater(name string) {
 	}()
 }
 
+func poll(client http.Client) {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if response, err := client.Get(os.Getenv("KEEL_OUTLET_URL") + "/" + os.Getenv("OUTLET") + "/credit"); err == nil {
+			response.Body.Close()
+		}
+	}
+}
+
 func main() {
 	fmt.Println("began")
 	kept := make(chan string, 100)
@@ -112,6 +121,9 @@ func main() {
 	}
 	terms := make(chan os.Signal, 1)
 	signal.Notify(terms, syscall.SIGTERM)
+	if limit, err := time.ParseDuration(os.Getenv("POLL_MS") + "ms"); err == nil {
+		go poll(http.Client{Timeout: limit})
+	}
 	queue, _ := os.ReadFile("/queue")
 	ledger, _ := os.ReadFile("/ledger")
 	for _, name := range strings.Fields(string(queue)) {
@@ -125,7 +137,9 @@ func main() {
 	server := &http.Server{Addr: ":8080"}
 	go server.ListenAndServe()
 
-	<-terms
+	for <-terms; os.Getenv("STUBBORN") != ""; {
+		<-terms
+	}
 	fmt.Println("closing")
 	if limit, err := time.ParseDuration(os.Getenv("CLOSE_MS") + "ms"); err == nil {
 		time.AfterFunc(limit, func() { os.Exit(1) })

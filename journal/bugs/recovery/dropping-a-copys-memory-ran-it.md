@@ -10,6 +10,9 @@ SIGTERM.
 **Fix.** With `--kill`, the program of a copy that has never started is ended without running. A VM that is held after a forced recovery never runs
 its program to end, and its restart needs `--kill`.
 
+A tester then exported a VM in the middle of a restart (`a-copy-from-a-restart-runs-its-old-program`). The copy went on with that restart once it was accepted,
+and so ran its program. An import now drops a restart that has not sent SIGTERM.
+
 **Cost.** None.
 
 **Test.** `test_dropping_a_copys_memory_does_not_run_its_program` in tests/test_hold.py.

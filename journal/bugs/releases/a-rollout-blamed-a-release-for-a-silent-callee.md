@@ -8,6 +8,9 @@
 
 **Fix.** It reads `pending_outputs`, and knows both holds.
 
+The first fix let a slow bank or a long poll excuse a health path that answered 500 (`a-long-poll-keeps-a-bad-release`). A bad answer is now excused only while
+an outlet has been silent at every look.
+
 **Cost.** None.
 
 **Test.** tests/test_pending_output.py.

@@ -11,6 +11,11 @@
 0.4 s after its latest answer, so a program that ignores SIGTERM still uses its grace up. Two VMs that call each other as they close could then wait
 for each other for ever. So a restart shows that it is about to end its program, asks its callees, and goes on serving while one of them is ending.
 
+At first a GET that the program gave up counted as a sign of life from the outlet (`timed-out-pings-use-up-the-grace`). It now counts as silence.
+
+**Still open.** A long poll stops the grace too (`a-long-poll-stops-the-grace`). Leaving out reads, reads from before SIGTERM, or outlets that have answered a read slowly
+was considered. Each would kill a program that must read from a silent bank before it pays, and a restart that waits loses nothing.
+
 **Cost.** A restart waits for as long as a bank or a callee is away, unless another with `--finish-within` takes its place.
 
 **Test.** tests/test_pending_output.py.

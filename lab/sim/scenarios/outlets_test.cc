@@ -19,6 +19,8 @@ class TwoOutlets : public Scenario {
     operate.outlets = outlets;
     RestartRequest request = operate.restart_request(name, {});
     request.finish_within = {};
+    // Or the swaps that the old program leaves would hold the new one back.
+    request.with.program.environment.emplace_back("KEEL_RECONCILES=1");
     const auto done = std::make_shared<bool>();
     operate.send_restart(name, request, [done](const Result<>& result) { *done = result.has_value(); });
     return within(kPromised, [&] { return *done; });

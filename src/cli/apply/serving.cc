@@ -47,6 +47,7 @@ Watch::Watch(Crew& crew, double watch_s) : crew_(crew), watch_(seconds(watch_s))
 
 void Watch::Vm::enter(Stage next) {
   stage = next;
+  has_heard_outlets = false;
   since = steady_now();
   unhealthy = health ? std::optional("waiting for its health path") : std::nullopt;
 }
@@ -221,15 +222,17 @@ Pending Watch::wait_or_blame(Vm& vm, Duration patience, const std::string& why) 
 bool Watch::waits_for_outlet(Vm& vm) {
   const Result<Json> now = crew_.api().get_vm(vm.step->name);
   if (!now) return true;
-  // A busy program always has some output open. That explains its silence, but not a bad answer.
-  const bool has_answered = vm.check_due && !vm.health->is_unanswered();
   const Json pending = now->value("pending_outputs", Json());
   // A host of 0.5.0 gives only counts.
   if (pending.is_null())
     return now->at("swaps_issued") != now->at("swaps_answered") || now->value("open_calls", 0) > 0;
+  const auto is_awaited = [](const Json& outlet) { return outlet.at("awaited").get<bool>(); };
+  if (std::ranges::none_of(pending, is_awaited)) vm.has_heard_outlets = true;
+  // A busy program always has some output open. That explains its silence, but only an outlet that answers
+  // nothing at all explains a bad answer.
+  if (vm.check_due && !vm.health->is_unanswered()) return !vm.has_heard_outlets;
   return std::ranges::any_of(pending, [&](const Json& outlet) {
-    return outlet.at("awaited") ||
-           (!has_answered && (outlet.at("open_swaps") > 0 || outlet.at("open_calls") > 0));
+    return is_awaited(outlet) || outlet.at("open_swaps") > 0 || outlet.at("open_calls") > 0;
   });
 }
 

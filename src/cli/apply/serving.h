@@ -70,7 +70,8 @@ class Watch {
     bool has_finished = false;
     bool has_replied = false;
     bool has_replied_well = false;
-    std::optional<Time> excused;  // When it was last seen to wait for an outlet.
+    bool has_heard_outlets = false;  // In this stage, it has been seen to wait for none.
+    std::optional<Time> excused;     // When it was last seen to wait for an outlet.
 
     void enter(Stage next);
   };

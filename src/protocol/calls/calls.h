@@ -118,7 +118,8 @@ class Calls {
   struct Route {
     Time reached_at = kLongAgo;  // It last had a connection there, or an answer from the VM `callee`.
     VmId callee;
-    Time ended_at = kLongAgo;  // A call last got its outcome.
+    Time ended_at = kLongAgo;            // A call last got its outcome.
+    std::optional<Time> given_up_since;  // When the first read began that has been given up since then.
     // After a 5xx without keys, calls go one at a time until one has an outcome.
     Duration pause{};
     Time pause_ends;

@@ -85,7 +85,10 @@ std::map<std::string, PendingCalls> Calls::pending() const {
     if (call.has_effect) ++all[call.outlet].open;
     const auto route = routes_.find(call.outlet);
     const Time silent_since =
-        std::max(open.since, route != routes_.end() ? route->second.ended_at : kLongAgo);
+        route == routes_.end()
+            ? open.since
+            : std::max(std::min(open.since, route->second.given_up_since.value_or(open.since)),
+                       route->second.ended_at);
     if (!call.callers.empty() && context_.now() - silent_since > kOverdue) all[call.outlet].awaited = true;
   }
   return all;
@@ -94,8 +97,11 @@ std::map<std::string, PendingCalls> Calls::pending() const {
 std::string Calls::trouble() const {
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);
-    if (!is_stuck(call)) continue;
-    return fmt::format("calls wait for the outlet {}: {}", call.outlet, what_happened(call));
+    if (is_stuck(call))
+      return fmt::format("calls wait for the outlet {}: {}", call.outlet, what_happened(call));
+    if (call.has_effect && open.state == Open::State::flying && context_.now() - open.since > timing::kSubmit)
+      return fmt::format("calls wait for the outlet {}: one has had no answer for over {} s", call.outlet,
+                         timing::kSubmit / 1s);
   }
   return "";
 }

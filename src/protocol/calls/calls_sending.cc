@@ -83,7 +83,10 @@ void Calls::close(CallId id) {
   if (closed.mapped().flight) closed.mapped().flight->on_end = nullptr;
   const Call& call = *book_.find(id);
   Route& route = routes_[call.outlet];
-  if (closed.mapped().state != Open::State::answered) route.ended_at = context_.now();
+  if (closed.mapped().state != Open::State::answered) {
+    if (call.has_effect) route.ended_at = context_.now();
+    if (!call.has_effect && !route.given_up_since) route.given_up_since = closed.mapped().since;
+  }
   if (route.trial == id) route.trial.reset();
   if (call.is_to_vm() && call.has_effect) ended_uncut_.push_back({{call.callee, call.lane}, id});
 }
@@ -266,6 +269,7 @@ void Calls::answer(const Call& call, Effect effect) {
   Attempt& last = open.last;
   Route& route = routes_[call.outlet];
   route.ended_at = context_.now();
+  route.given_up_since.reset();
   if (call.has_effect) {
     route.pause = {};
     route.trial.reset();

@@ -7,9 +7,8 @@
 namespace keel {
 namespace {
 
-// All three count from its beginning.
+// Both count from its beginning.
 constexpr Duration kToFinish = 3s;
-constexpr Duration kForLastAnswers = 5s;
 constexpr Duration kToSeal = 7s;
 
 }  // namespace
@@ -66,12 +65,9 @@ void Deletion::judge() {
   const bool may_be_owed = p.serves_http() && p.debts_.has_made_swaps();
   if (may_be_owed && !p.knows_owing()) return;
   if (const Result<> allowed = check(may_be_owed); !allowed) {
-    const Duration age = p.context_.now() - began_;
-    if (age < kToFinish && p.should_run()) stage_ = Stage::finishing;
-    // A program with the devices may always have a swap on its way, and is owed nothing once that has
-    // arrived.
-    if (age < (p.should_run() && !p.serves_http() ? kForLastAnswers : kToFinish)) return;
-    return refuse(allowed.error());
+    if (p.context_.now() - began_ >= kToFinish) return refuse(allowed.error());
+    if (p.should_run()) stage_ = Stage::finishing;
+    return;
   }
   stage_ = Stage::committing;
   p.commit_change({}, life_.guard([this](const Result<>&) {
@@ -101,6 +97,9 @@ Result<> Deletion::check(bool with_present_debts) const {
           fmt::format("See `keel vm calls {}`", vm));
     }
   }
+  const auto is_outcome = [](const GuestInput& input) { return std::holds_alternative<Outcome>(input); };
+  if (p.should_run() && !p.serves_http() && std::ranges::any_of(p.untaken_, is_outcome))
+    return would_lose_output(vm, "is still making swaps, and may be in the middle of a transfer", "Wait");
   const std::vector<Debt> present =
       with_present_debts ? p.debts_.report(*p.owing_, p.untaken_).present : std::vector<Debt>{};
   const auto is_its_own = [&](const Debt& debt) {

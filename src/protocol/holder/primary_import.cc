@@ -65,6 +65,9 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     debts_.recall();
     calls_->resume_after_loss(true);
     if (lineage::is_drill(journal_.state())) journal_.record(call_hold::as_event(false));
+    // Nobody has asked for the copy's program to be ended, and that would run it as soon as it was accepted.
+    if (const auto restart = restart_in(journal_.state()); restart && restart->phase < RestartPhase::stopping)
+      journal_.record(as_event(std::optional<RestartProgress>()));
     resume_restart();
     streams_.start_from_state();
     cut({});

@@ -50,6 +50,11 @@ class Caller : public TestVm {
     while (!owing().blocked) continue;
   }
 
+  // A writer that must wait keeps the program from counting as blocked.
+  void await_sleep() {
+    while (!machine->is_idle()) run_for(1ms);
+  }
+
   // The program's numbers of what it is owed.
   std::vector<uint64_t> owed() {
     const Owing now = owing();
@@ -76,9 +81,10 @@ class Caller : public TestVm {
 
 TEST(Written, AFormIsNotTakenUnderAHoldAndItsWriterIsWokenAfterIt) {
   Caller vm({"open", "nonblocking", "post=1", "await-room", "post=1"}, true);
-  vm.await_block();
+  vm.await("must wait");
+  vm.await_sleep();
   vm.move();
-  vm.await_block();
+  vm.await_sleep();
   EXPECT_EQ(vm.console, "must wait\n");
   EXPECT_THAT(vm.swaps, IsEmpty());
   EXPECT_THAT(vm.owed(), IsEmpty());
@@ -100,7 +106,9 @@ TEST(Written, AKnownNumberPassesAHoldAndANewOneBehindItDoesNot) {
 
 TEST(Written, AWriteWaitsWhileTooManyAreOpen) {
   Caller vm({"post-many=1025", "say=done"});
-  vm.await_block();
+  ASSERT_TRUE(vm.run_until([&] { return vm.swaps.size() >= 1024; }));
+  vm.await_sleep();
+  EXPECT_FALSE(vm.owing().blocked);
   EXPECT_EQ(vm.swaps.size(), 1024);
   EXPECT_EQ(vm.console, "");
   vm.decide(1);
@@ -172,7 +180,7 @@ TEST(Owed, AWriterThatIsHeldBackIsNotIdleAndHasConsumedNothing) {
   vm.machine->hold_swaps(true);
   vm.decide(1);
   vm.await("must wait");
-  ASSERT_TRUE(vm.run_until([&] { return vm.machine->is_idle(); }));
+  vm.await_sleep();
   EXPECT_FALSE(vm.owing().blocked);
   EXPECT_THAT(vm.owed(), ElementsAre(1));
 }
