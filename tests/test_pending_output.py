@@ -9,7 +9,7 @@ import pytest
 
 from cashier import Cashier, root  # noqa: F401
 from harness import wait_for
-from https_receiver import Gate, Receiver, reconfigure
+from https_receiver import Gate, Receiver, reconfigure, response
 from open_bugs import open_bug
 from test_apply import write_vms
 from test_owed_swaps import owed
@@ -29,6 +29,7 @@ class Payer(Cashier):
     def __init__(self, c, folder, receiver, env):
         super().__init__(c)
         self.folder, self.receiver, self.env = folder, receiver, env
+        self.answers = ()  # The methods that an HTTPS receiver answers even in a silence.
         self.outlet = env.get("OUTLET", "default")
         if self.outlet == "ledger":
             Cashier(c, "ledger").create(folder)
@@ -48,7 +49,8 @@ class Payer(Cashier):
                 self.c.keel("vm", "start", "ledger")
         else:
             gate = Gate()
-            self.receiver.scripts["/v1/credit"] = [gate] * 1000
+            self.receiver.scripts["/v1/credit"] = [
+                lambda request: response() if request.method in self.answers else gate(request)] * 5000
             try:
                 yield
             finally:
@@ -128,8 +130,11 @@ def poller(c, root, tmp_path_factory):  # noqa: F811
         yield lambda **env: Payer(c, root, receiver.add_outlets(), KINDS["keyed call"] | env)
 
 
-def test_reads_that_time_out_do_not_use_up_the_grace(poller):
-    test_the_grace_stands_still_for_it(poller(POLL_MS="300"))
+@pytest.mark.parametrize("answers", [(), ("GET",)], ids=["timed out", "answered"])
+def test_reads_beside_a_payment_do_not_use_up_the_grace(poller, answers):
+    payer = poller(POLL_MS="300")
+    payer.answers = answers
+    test_the_grace_stands_still_for_it(payer)
 
 
 @open_bug("a long poll keeps a program that ignores SIGTERM from being killed")

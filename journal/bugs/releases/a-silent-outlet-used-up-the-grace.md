@@ -12,6 +12,7 @@
 for each other for ever. So a restart shows that it is about to end its program, asks its callees, and goes on serving while one of them is ending.
 
 At first a GET that the program gave up counted as a sign of life from the outlet (`timed-out-pings-use-up-the-grace`). It now counts as silence.
+The case still failed, since its bank answers reads again 5 s before it answers the payment. So no read now ends the silence of a call that has an effect.
 
 **Still open.** A long poll stops the grace too (`a-long-poll-stops-the-grace`). Leaving out reads, reads from before SIGTERM, or outlets that have answered a read slowly
 was considered. Each would kill a program that must read from a silent bank before it pays, and a restart that waits loses nothing.

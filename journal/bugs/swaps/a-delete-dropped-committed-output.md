@@ -14,7 +14,7 @@ rest and asks `pending_outputs` and the owed list. It changes the record only th
 change has an unknown result, the guest stays at rest until another write has fenced it, so no timer ends the seal. A holder of 0.5.0 cannot seal, so
 its counts decide.
 
-**Cost.** A delete needs a primary and one commit. For a busy guest it takes 3 s, and a refused one keeps requests waiting for up to 5 s. If the lease
+**Cost.** A delete needs a primary and one commit. For a busy guest it takes 3 s, and a refused one keeps requests waiting for up to 3 s. If the lease
 store fails in the middle of a delete, the VM rests until it is back.
 
 **Test.** tests/test_pending_output.py.

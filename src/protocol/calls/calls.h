@@ -119,6 +119,7 @@ class Calls {
     Time reached_at = kLongAgo;  // It last had a connection there, or an answer from the VM `callee`.
     VmId callee;
     Time ended_at = kLongAgo;            // A call last got its outcome.
+    Time effect_ended_at = kLongAgo;     // Likewise, of those that have an effect.
     std::optional<Time> given_up_since;  // When the first read began that has been given up since then.
     // After a 5xx without keys, calls go one at a time until one has an outcome.
     Duration pause{};

@@ -83,12 +83,12 @@ std::map<std::string, PendingCalls> Calls::pending() const {
     if (open.state == Open::State::answered) continue;
     const Call& call = *book_.find(id);
     if (call.has_effect) ++all[call.outlet].open;
-    const auto route = routes_.find(call.outlet);
+    const Route route = routes_.contains(call.outlet) ? routes_.at(call.outlet) : Route{};
+    // A bank may answer every read, and no payment.
     const Time silent_since =
-        route == routes_.end()
-            ? open.since
-            : std::max(std::min(open.since, route->second.given_up_since.value_or(open.since)),
-                       route->second.ended_at);
+        call.has_effect
+            ? std::max(open.since, route.effect_ended_at)
+            : std::max(std::min(open.since, route.given_up_since.value_or(open.since)), route.ended_at);
     if (!call.callers.empty() && context_.now() - silent_since > kOverdue) all[call.outlet].awaited = true;
   }
   return all;

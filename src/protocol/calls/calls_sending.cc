@@ -84,7 +84,7 @@ void Calls::close(CallId id) {
   const Call& call = *book_.find(id);
   Route& route = routes_[call.outlet];
   if (closed.mapped().state != Open::State::answered) {
-    if (call.has_effect) route.ended_at = context_.now();
+    if (call.has_effect) route.ended_at = route.effect_ended_at = context_.now();
     if (!call.has_effect && !route.given_up_since) route.given_up_since = closed.mapped().since;
   }
   if (route.trial == id) route.trial.reset();
@@ -271,6 +271,7 @@ void Calls::answer(const Call& call, Effect effect) {
   route.ended_at = context_.now();
   route.given_up_since.reset();
   if (call.has_effect) {
+    route.effect_ended_at = route.ended_at;
     route.pause = {};
     route.trial.reset();
   }
