@@ -18,11 +18,13 @@ def expose(web, *options):
 
 
 def test_a_caller_that_is_known_by_a_usual_header_gets_no_others_response(web):
-    for name in ("X-Api-Key", "apikey", "X_Auth_Token", "Ocp-Apim-Subscription-Key", "X-Forwarded-User"):
+    for name in ("X-Api-Key", "apikey", "X_Auth_Token", "Ocp-Apim-Subscription-Key", "X-Forwarded-User",
+                 "X-Auth-Request-Email", "X-Realtime-Api-Key", "X-Agent-Token", "X-SSL-Client-DN"):
         first = web.ask(f"/?tag={name}", None, key(name) | {name: "alice"})
         for other in ({name: "bob"}, {}):
             assert refusal(web.ask(f"/?tag={name}", None, key(name) | other)) == (422, "key-mismatch", False)
-        retry = {name: "alice", "X-Auth-Timestamp": "2", "X-Request-Id": "2", "User-Agent": "later"}
+        retry = {name: "alice", "X-Auth-Timestamp": "2", "X-Request-Id": "2", "User-Agent": "later",
+                 "X-SSL-Session-ID": "2"}
         assert web.ask(f"/?tag={name}", None, key(name) | retry, via="h2").body == first.body
 
 

@@ -140,3 +140,10 @@ def test_the_last_releases_client_pays_a_reused_name_and_shares_a_journal_with_t
         assert [inbox.send(f"settle both-{n} paid", key=str(n)).decode() for n in range(10)] == first
         assert inbox.send("count", key="new") == b"settled 10 refused 0"
     assert crashing_payroll(cluster, tmp_path / "journal", "both", package=released) == first
+
+
+def test_a_new_journal_leaves_its_neighbours_alone(teller, tmp_path):
+    (tmp_path / "payroll-new").write_text("another's")
+    with Client(teller.profile) as client:
+        client.inbox("teller", "payroll", journal=tmp_path / "payroll")
+    assert (tmp_path / "payroll-new").read_text() == "another's"

@@ -9,6 +9,7 @@ It has no write-ahead log, so that the one file holds every request that was sen
 import asyncio
 import os
 import sqlite3
+import tempfile
 import zlib
 from contextlib import ExitStack, closing, suppress
 from typing import Any
@@ -52,11 +53,11 @@ def checksum(*values: object) -> int:
 
 def create(path: str, vm: str, client: str) -> None:
     """The file appears whole, so an empty one is always damaged. Its first commit syncs the folder."""
-    draft = f"{path}-new"
-    for leftover in (draft, f"{path}-journal", f"{path}-wal"):  # SQLite would play a deleted file's log back.
+    for leftover in (f"{path}-journal", f"{path}-wal"):  # SQLite would play a deleted file's log back.
         with suppress(FileNotFoundError):
             os.remove(leftover)
-    os.close(os.open(draft, os.O_CREAT | os.O_EXCL, 0o600))
+    descriptor, draft = tempfile.mkstemp(prefix=".draft-", dir=os.path.dirname(path))
+    os.close(descriptor)
     with closing(sqlite3.connect(draft)) as database:
         database.executescript(SCHEMA)
         database.execute("INSERT INTO owner VALUES (?, ?)", (vm, client))

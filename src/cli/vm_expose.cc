@@ -64,6 +64,8 @@ Result<Json> settings_to_send(ApiClient& api, const std::string& vm, const std::
   if (!status) return pass_on(status);
   if (status->at("versions").at("level") >= kEighthLevel) return named;
   return list_hostnames(api).map([&](const Json& all) {
+    // One that was unexposed is not listed, and has settings to keep. Only this default has changed.
+    settings = {{"no_effect_statuses", Json::array()}};
     for (const Json& each : all) {
       if (each.at("hostname") != hostname || each.at("vm") != vm) continue;
       const bool is_from_old_host = !each.contains("had_old_default");

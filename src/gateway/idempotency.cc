@@ -57,12 +57,15 @@ bool is_usual_credential(const std::string& name) {
     return std::ranges::any_of(wanted, [&](std::string_view word) { return boost::contains(words, word); });
   };
   const bool may_change_between_tries =
-      has_any({"idempoten", "signature", "-sign-", "-hmac-", "nonce", "time", "-date-", "request", "trace",
-               "correlation", "retry", "attempt", "-agent-", "csrf", "xsrf", "captcha", "-sec-"});
+      has_any({"idempoten", "signature", "-sign-", "-hmac-", "nonce", "-time", "-date-", "-request-id-",
+               "trace", "correlation", "retry", "attempt", "-user-agent-", "csrf", "xsrf", "captcha", "-sec-",
+               "-ssl-session-", "-tls-session-"});
   return !may_change_between_tries &&
-         has_any({"auth",     "cookie",  "key-",   "token",      "secret",    "password", "credential",
-                  "-jwt-",    "session", "-user",  "account",    "tenant",    "merchant", "customer",
-                  "consumer", "-org-",   "organi", "client-id-", "clientid-", "-app-id-", "application-id-"});
+         has_any(
+             {"auth",     "cookie",       "key-",   "token",      "secret",    "password", "credential",
+              "-jwt-",    "session",      "-user",  "account",    "tenant",    "merchant", "customer",
+              "consumer", "-org-",        "organi", "client-id-", "clientid-", "-app-id-", "application-id-",
+              "email",    "-client-cert", "-dn-"});
 }
 
 // With the key in it, a kept hash does not show that two requests had one credential.

@@ -37,6 +37,9 @@ def test_keys_stop_repeats_and_no_status_frees_one_unless_it_is_chosen(program, 
             upgrade(host)
             assert [runs("kept"), runs(host), runs(host, via=H1), runs("limited", 429)] == [1, 1, 1, 3]
         site.build = BUILD
+        c.keel("vm", "unexpose", "vm", "other.example")
+        again, = c.keel("vm", "expose", "vm", "other.example")["hostnames"]
+        assert again["settings"] == changed["settings"]
         said = site.keel("host", "raise-level")
         assert "old.example: 401, 403, 404 and 429 no longer" in said and "other.example" not in said
         assert [runs(key) for key in ("kept", *HOSTS)] == [1] * 5

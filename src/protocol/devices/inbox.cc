@@ -665,7 +665,7 @@ Result<> Inbox::assign_client(const std::string& client, const std::string& owne
   // A name that is not there may have been retired, and have left its floor with any owner.
   const Floor retired = known == nullptr ? clients().highest_inherited() : Floor();
   const bool needs_floor = retired > floor_of(client, owner);
-  if (const Result<> room = check_room_for_floors(needs_floor ? 1 : 0); !room) return room;
+  if (Result<> room = check_room_for_floors(needs_floor ? 1 : 0); !room) return room;
   return check_at_rest(client).map([&] {
     if (needs_floor) inbox_notes::raise_forgotten_floor(journal_, client, retired);
     waiting_clients_.end_sessions_of(client);
@@ -681,7 +681,7 @@ Result<> Inbox::remove_client(const std::string& client) {
     if (auto at_rest = check_at_rest(entry); !at_rest) return at_rest;
   }
   if (entries.empty()) return fail(Errc::not_found, "the VM has no client named {}", client);
-  if (const Result<> room = check_room_for_floors(entries.size()); !room) return room;
+  if (Result<> room = check_room_for_floors(entries.size()); !room) return room;
   inbox_notes::set_reassigned(journal_, client, false);
   for (const std::string& entry : entries) {
     waiting_clients_.end_sessions_of(entry);

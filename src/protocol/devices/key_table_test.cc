@@ -167,6 +167,17 @@ TEST_F(Keys, AHeldRequestIsJudgedAsOfItsArrival) {
   EXPECT_EQ(outcome(held("c", 2min)), "run 3");
 }
 
+TEST_F(Keys, ManyOpenOnesGetNoHeldRequestRefused) {
+  pay("old");
+  for (int open = 0; submit(keyed(std::to_string(open))) != nullptr;) ++open;
+  pass(24h + 10s);
+  run();
+  commit();
+  Submission held = keyed("new");
+  held.count_wait(20s);
+  EXPECT_TRUE(outcome(submit(held)).starts_with("run"));
+}
+
 TEST_F(Keys, ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast) {
   constexpr int kRounds = 600;
   for (int round = 0; round < kRounds; ++round) {

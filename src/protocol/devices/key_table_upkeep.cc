@@ -37,7 +37,7 @@ void KeyTable::recall_clock() {
 }
 
 bool KeyTable::has_spare_room(size_t bytes) const {
-  return room() == Room::free && table_.room() >= Table::kBytesForOpenKeys + bytes;
+  return table_.room() >= Table::kBytesForOpenKeys + bytes;
 }
 
 Duration KeyTable::cutoff() const {
