@@ -179,10 +179,28 @@ void Operator::send_restart(const std::string& vm, const RestartRequest& request
   });
 }
 
+// A restart may leave swaps open at an outlet that the next program lacks, which then waits for an operator.
+void Operator::acknowledge_whenever_held(const std::string& vm) {
+  world_.sim.after(500ms, [this, vm] {
+    acknowledge_whenever_held(vm);
+    const auto status = find(vm) != nullptr ? world_.status(find(vm)->record()) : std::nullopt;
+    if (!status || !status->held) return;
+    Host& host = world_.host(find(vm)->record().holder);
+    host.run([this, &host, vm] {
+      host.node().owed_swaps(vm, std::nullopt, [this, &host, vm](const Result<DebtReport>& owed) {
+        if (!owed || !owed->holds_program) return;
+        if (owed->ended.empty()) world_.sim.fail("a program is held, though nothing is owed");
+        host.run([&host, vm, through = owed->through] { host.node().owed_swaps(vm, through, kIgnore); });
+      });
+    });
+  });
+}
+
 // It is sent twice, and the audit would find the program's first epoch in the history twice.
 void Operator::restart(const std::string& vm) {
   if (find(vm) == nullptr) return;
   clients_.excuse(vm);
+  if (restarted_.insert(vm).second) acknowledge_whenever_held(vm);
   Random& random = world_.sim.random;
   const bool fails = random.chance(0.2);
   RestartRequest request = restart_request(vm, {.steps = random.between(fails ? 1U : 0U, 12U),

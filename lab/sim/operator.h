@@ -43,6 +43,7 @@ class Operator {
   bool makes_calls = false;
 
  private:
+  void acknowledge_whenever_held(const std::string& vm);
   Environment choose_settings(const std::string& vm);
   void change_goal(const std::string& vm, std::function<void(const VmRecord&, Goal&)> change);
   void create_on(const std::string& vm, ImageSizes sizes, const std::vector<HostId>& hosts);
@@ -51,6 +52,7 @@ class Operator {
   World& world_;
   Clients& clients_;
   std::set<std::string> deleting_;
+  std::set<std::string> restarted_;
 };
 
 }  // namespace keel::sim
