@@ -172,7 +172,12 @@ void Backups::look() {
         present.insert(watched_.extract(watched_.try_emplace(images.vm).first)).position->second;
     if (auto source = watch(watched, std::move(images))) look.sources.push_back(std::move(*source));
   }
-  for (const auto& [gone, watched] : watched_) labels_changed_ |= labels_.forget(gone);
+  for (const auto& [gone, watched] : watched_) {
+    // Without a record that says so, its replica may only be out of service.
+    const VmRecord* record = services_.node.known_record(watched.images.name);
+    if (watched.deleted || (record != nullptr && record->member_on(services_.config.name) == nullptr))
+      labels_changed_ |= labels_.forget(gone);
+  }
   watched_ = std::move(present);
   if (std::exchange(labels_changed_, false))
     run_soon(services_.files,
