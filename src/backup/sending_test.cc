@@ -208,9 +208,9 @@ TEST(Sending, KeepsWithinTenSecondsWhenItsSenderStalls) {
   }
 }
 
-TEST(Sending, EndsABaseInAStoreThatRefusesEveryOtherWrite) {
+TEST(Sending, EndsABaseInAStoreThatRefusesEachWriteTwice) {
   Fleet fleet;
-  fleet.store->refuses_one_put_in = 2;
+  fleet.store->takes_one_put_in = 3;
   expect_caught_up(fleet);
   EXPECT_EQ(fresh_starts(fleet), 1);
 }

@@ -18,7 +18,7 @@ class MemoryStore final : public ObjectStore {
   Result<> put(const std::string&, const std::string& name, std::string_view bytes) override {
     if (down && !takes_without_answer) return refusal();
     if (std::exchange(drops_next_put, false)) return {};
-    if (refuses_one_put_in != 0 && ++puts_asked % refuses_one_put_in == 0) return refusal();
+    if (++puts_asked % takes_one_put_in != 0) return refusal();
     KEEL_ASSERT(objects.try_emplace(name, bytes).first->second == bytes);
     ++puts;
     return down ? refusal() : Result<>();
@@ -55,7 +55,7 @@ class MemoryStore final : public ObjectStore {
   bool down = false;
   bool takes_without_answer = false;  // While it is down.
   bool drops_next_put = false;        // And confirms it.
-  size_t refuses_one_put_in = 0;
+  size_t takes_one_put_in = 1;
   size_t puts_asked = 0;
   size_t puts = 0;
 

@@ -12,4 +12,4 @@ Found by a tester (a model), with `a-passing-s3-error-fails-every-restore` and `
 
 **What is left.** Several faults within seconds can still call for a new base, and so pass 10 s.
 
-**Test.** `test_a_restore_repeats_requests_that_fail_in_passing`, `EndsABaseInAStoreThatRefusesEveryOtherWrite` and `KeepsWithinTenSecondsWhenItsSenderStalls`.
+**Test.** `test_a_restore_repeats_requests_that_fail_in_passing`, `EndsABaseInAStoreThatRefusesEachWriteTwice` and `KeepsWithinTenSecondsWhenItsSenderStalls`.
