@@ -1,6 +1,9 @@
 """Backups in a store that fails, or that says what is not so."""
 
 import itertools
+import os
+import re
+import shutil
 import subprocess
 from datetime import datetime, timezone
 
@@ -8,7 +11,8 @@ import pytest
 
 from backup_store import Store, await_backups
 from faulty_bucket import bucket_for
-from harness import wait_for
+from harness import BUILD, wait_for
+from open_bugs import open_bug
 from test_backups import FAILED, create, objects, pay_and_back_up
 from test_data_dir import restart_with_mounts
 
@@ -143,3 +147,29 @@ def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_on
     c.wait_until_protected("teller")
     c.keel("backup", "base", "teller")
     assert books_in(store, c, "teller") == "sound 2"
+
+
+@open_bug("a run of overlapping faults put the store 13 to 23 s behind", race=True)
+def test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks(start_cluster, tmp_path):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    (root := tmp_path / "root").mkdir()
+    shutil.copy(BUILD / "guests/bookkeeper", root)
+    (root / "ballast").write_bytes(os.urandom(40 << 20))
+    c.keel("vm", "create", "teller", root=root, program="/bookkeeper", disk=96)
+    backups = set(c.hosts) - {await_backups(c, "teller")["teller"]["primary"]}
+    for host in backups:  # A base then takes as long as that of a VM of gigabytes.
+        settings = c.directory / "servers" / host / "keeld.toml"
+        settings.write_text(re.sub(r"read_mib_per_s = \d+", "read_mib_per_s = 1", settings.read_text()))
+    away = (c.directory / "backups").rename(c.directory / "away")  # So that both faults fall in one batch.
+    c.send("teller", "audit")
+    for host in backups:
+        c.dev("kill", host, wipe=True)
+        c.wait_for_vm("teller", lambda vm: not vm["protected"])
+        c.dev("restart", host)
+        c.wait_until_protected("teller")
+    away.rename(c.directory / "backups")
+    due = c.wait_until_protected("teller")["checkpoint"]
+
+    def is_decided(vm):
+        return vm["backup"] and ((vm["backup"]["checkpoint"] or 0) >= due or vm["backup"]["lag_s"] > 10)
+    assert c.wait_for_vm("teller", is_decided)["backup"]["lag_s"] <= 10
