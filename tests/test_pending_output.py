@@ -203,3 +203,12 @@ def test_a_restart_lets_in_the_call_back_for_which_a_request_waits(c, root):  # 
         c.keel("vm", "start", "ledger")
         paid.result()
     assert (restart.result().returncode, till.booked()) == (0, ["alice"])
+
+
+@open_bug("a restart waits for ever for a callee that calls back a program whose port is closed")
+def test_a_call_back_to_a_program_that_has_closed_its_port_does_not_hang_its_restart(c, root):  # noqa: F811
+    add_vm_outlets(c, "till", "ledger")
+    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
+    Cashier(c, "ledger").create(root, "--outlet", "till", "--env", "OUTLET=till", "--env", "CALLS_BACK=1")
+    till.ask("/keep?alice")
+    assert till.restart("--up-after", 0, "--grace", 1, "--timeout", 15).returncode != UNKNOWN

@@ -3,6 +3,7 @@
 import pytest
 
 from cashier import Cashier, root, swapped  # noqa: F401
+from open_bugs import open_bug
 from test_restart import keel
 from upgrade.test_rolling import exported_file
 
@@ -52,3 +53,13 @@ def test_outcomes_that_were_read_long_ago_are_counted(till):
     assert till.refusal("--finish-within", 0, "--grace", 0) == "held"
     listed = c.keel("vm", "swaps", till.name)["swaps"]
     assert sum(swap.get("unlisted", 1) for swap in listed) == c.vm(till.name)["swaps_issued"] > len(listed)
+
+
+@open_bug("a payment that was read and never booked does not hold the next program, which repeats it")
+def test_a_successor_does_not_repeat_a_payment_that_was_read_and_never_booked(till):
+    till.ask("/note?alice")
+    till.ask("/ponder?alice")
+    till.await_console("pondering")
+    till.ask("/health")
+    till.restart("--env", "QUEUE_FIRST=1", "--up-after", 0)
+    assert swapped(till.c) == ["alice"]
