@@ -149,7 +149,7 @@ def test_open_swaps_that_a_live_original_has_settled_are_not_sent_again(site):
 @every_service
 def test_open_swaps_that_the_service_never_got_are_sent_by_one_copy(site):
     def delete():
-        site.keel("vm", "delete", "original")
+        site.keel("vm", "delete", "original", accept_loss=True)
         reports = [f"/v1/hosts/{host}/report" for host in site.cluster.hosts]
         wait_for(lambda: not any(site.cluster.get(one)["vms"] for one in reports), "its primary to end")
 
@@ -310,7 +310,7 @@ def test_a_copy_may_take_the_name_of_its_deleted_original(site):
 
 def test_a_copy_sends_no_open_swap_until_it_is_started(site):
     def delete():
-        site.keel("vm", "delete", "original")
+        site.keel("vm", "delete", "original", accept_loss=True)
         reports = [f"/v1/hosts/{host}/report" for host in site.cluster.hosts]
         wait_for(lambda: not any(site.cluster.get(one)["vms"] for one in reports), "its primary to end")
 

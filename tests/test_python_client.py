@@ -364,7 +364,7 @@ def test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name(cluster, tmp_pat
         inbox.send("count", key="first")
         with pytest.raises(OutcomeUnknown):
             inbox.send("settle a paid", key="a", timeout=2)
-        cluster.keel("vm", "delete", "teller")
+        cluster.keel("vm", "delete", "teller", accept_loss=True)
         cluster.dev("heal")
         cluster.create_vm("teller")
         assert other.send("count") == b"settled 0 refused 0"

@@ -17,7 +17,8 @@
 // /polled/COUNT is like /late, but its second try polls, and does not read.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
-// /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
+// /read/COUNT and /draw/COUNT are like /greedy, but touch the memory inside a system call.
+// /remap/COUNT is refused a move that does not fit, and then copies by hand, as realloc does.
 // /pipes/COUNT leaves the kernel's own buffers to touch it.
 // It prints wN when it has written form N, and bN when it has that outcome, but for /random and /full.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
@@ -100,8 +101,9 @@ static void outgrow(const char* kind) {
   if (strcmp(kind, "read") == 0 && read(open("/dev/zero", O_RDONLY), memory, size) != 0) abort();
   if (strcmp(kind, "draw") == 0 && getrandom(memory, size, 0) != 0) abort();
   if (strcmp(kind, "remap") == 0) {
-    mremap(memset(memory, 1, 7 << 20), size, size, MREMAP_MAYMOVE | MREMAP_FIXED, memory + size);
-    abort();
+    memset(memory, 1, 7 << 20);
+    if (mremap(memory, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, memory + size) != MAP_FAILED) abort();
+    memcpy(memory + size, memory, size);
   }
   if (strcmp(kind, "pipes") == 0) fill_pipes(memory);
   munmap(memory, 2 * size);
