@@ -57,6 +57,7 @@ def test_a_new_secret_runs_no_job_again(c, job, tmp_path, kind):  # noqa: F811
     for count, token in enumerate(["first-token", "second-token"]):
         (tmp_path / "token").write_text(token)
         assert apply(c, job(secrets={"TOKEN": "token"}, **kind)) == (1, count > 0)
+    assert apply(c, job(env={"HOME": "/home/app"}, **kind)) == (1, True)
     assert apply(c, job(env={"MONTH": "feb"}, **kind)) == (2, False)
 
 

@@ -59,6 +59,10 @@ def test_half_a_response_does_not_pass_for_a_whole_one(cluster, root, kind, last
         assert (b"abandoned" if ending == "master" else b"no-response") in replies[ending].body
 
 
+def test_a_server_does_not_complete_the_response_of_a_script_that_crashed(cluster, root):
+    assert b"no-response" in workers(cluster, root, "Threading").put(b"x", path="/script").body
+
+
 def test_a_service_that_answers_first_still_gets_its_whole_request(cluster, root):
     service = workers(cluster, root, "Threading", "--expose", "shop.example")
     assert ask(cluster, "shop.example", "/early", b"x" * 1000000).status == 200

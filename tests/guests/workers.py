@@ -56,6 +56,13 @@ class Handler(http.server.BaseHTTPRequestHandler):
         {"close": lambda: None, "success": lambda: os._exit(0), "failure": lambda: os._exit(1),
          "crash": os.abort, "exec": reload, "master": exit_first_process}[ending]()
 
+    def script(self):
+        self.body()
+        if os.fork() == 0:
+            self.answer("some rows")
+            os.abort()
+        os.wait()
+
     def early(self):
         self.send_header("Content-Length", 0)
         self.end_headers()

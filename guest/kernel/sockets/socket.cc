@@ -268,7 +268,10 @@ int64_t Socket::shutdown(int how) {
   const bool unconnected = local.family != AF_UNIX && (!connected() || finished_);
   read_shut_ |= reads;
   write_shut_ |= writes;
-  if (is_tcp()) {
+  if (writes && writer_failed_ && !sent_end_ && peer_ != nullptr && peer_->on_accept != nullptr) {
+    peer_->peer_aborted_ = true;  // As at a close.
+    reset_connection();
+  } else if (is_tcp()) {
     if (writes && connected()) send_end();
   } else if (peer_ != nullptr) {
     peer_->read_shut_ |= writes;

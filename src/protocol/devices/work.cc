@@ -41,7 +41,9 @@ uint64_t task_of(const Program& program) {
   Environment variables = program.environment;
   std::erase_if(variables, [&](const std::string& text) {
     const std::string name = text.substr(0, text.find('='));
-    return secrets.contains(name) || (name.starts_with("KEEL_") && name != kWorkdirVariable);
+    // HOME follows the user, who is no part of the work.
+    return secrets.contains(name) || name == "HOME" ||
+           (name.starts_with("KEEL_") && name != kWorkdirVariable);
   });
   std::ranges::sort(variables);
   const std::vector code{program.has_root() ? program.name : program.sha256};
