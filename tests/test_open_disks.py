@@ -51,7 +51,6 @@ def flip_a_bit(cluster, host, share):
         file.write(bytes([data[at] ^ 1]))
 
 
-@open_bug("after a move, two old disks undo commits that the lease store has noted", race=True)
 def test_two_old_disks_undo_no_noted_commit_after_a_move(start_cluster):
     cluster = start_cluster(hosts=4, racks=3)  # h1 and h4 share a rack.
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
@@ -70,7 +69,6 @@ def test_two_old_disks_undo_no_noted_commit_after_a_move(start_cluster):
     assert next_count(cluster) in (None, confirmed + 1)
 
 
-@open_bug("one old disk and one destroyed log undo commits that the lease store has not noted", race=True)
 def test_an_old_disk_and_a_destroyed_log_undo_no_commit(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, lease_members=1)
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
@@ -82,7 +80,11 @@ def test_an_old_disk_and_a_destroyed_log_undo_no_commit(start_cluster):
     cluster.dev("kill", "h1", restore=snapshot)
     destroy_log(cluster, "h2")
     heal(cluster)
-    assert next_count(cluster) in (None, confirmed + 1)
+    count = next_count(cluster)
+    assert count in (None, confirmed + 1)
+    if count is None:
+        cluster.recover("counter")
+        assert next_count(cluster) is not None
 
 
 @open_bug("a host that starts with one bad bit in its recent log drops all that follows", race=True)
@@ -102,7 +104,6 @@ def test_bad_bits_in_different_checkpoints_of_two_logs_cost_no_commit(start_clus
     assert next_count(cluster) == confirmed + 1
 
 
-@open_bug("after two mistaken init-disks, adopt-disk does not give the votes back")
 def test_volumes_that_are_adopted_after_two_mistaken_inits_have_their_votes(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, lease_members=1)
 

@@ -51,7 +51,6 @@ def test_a_vm_with_two_sound_replicas_resumes_after_a_rebuild(start_cluster):
     assert next_count(cluster) in (confirmed + 1, confirmed + 2)
 
 
-@open_bug("a daemon that exits because it was declared lost first undoes `site lost`", race=True)
 def test_a_site_stays_lost_when_its_daemons_hear_of_that_and_exit(start_cluster):
     cluster = start_cluster(hosts=6, sites=3)
     cluster.create_vm("counter", guest="counter")
@@ -66,7 +65,6 @@ def test_a_site_stays_lost_when_its_daemons_hear_of_that_and_exit(start_cluster)
         cluster.dev("kill", "s3")
 
 
-@open_bug("a repair alternates between two hosts that the primary cannot reach", race=True)
 @pytest.mark.no_stand_ins
 def test_a_repair_finds_the_one_free_host_that_the_primary_reaches(start_cluster):
     cluster = start_cluster(hosts=6, repair_after=1)
@@ -78,7 +76,6 @@ def test_a_repair_finds_the_one_free_host_that_the_primary_reaches(start_cluster
     await_repair(cluster, without=[backup], via=[controller], timeout=25)  # Each host is tried for 5 s.
 
 
-@open_bug("a rebuild forgets `site lost`, and gives a good replica's seat to a dead host", race=True)
 def test_a_rebuild_keeps_the_replicas_that_replaced_a_lost_sites(start_cluster):
     cluster = start_cluster(hosts=6, sites=3)
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
@@ -92,7 +89,6 @@ def test_a_rebuild_keeps_the_replicas_that_replaced_a_lost_sites(start_cluster):
     await_repair(cluster, without=["h3", "h6"], via=outside(cluster, "s3"), timeout=15)
 
 
-@open_bug("`ok-to-stop` does not count a host that is joining", race=True)
 @pytest.mark.no_stand_ins
 def test_it_is_not_ok_to_stop_two_of_the_hosts_that_a_vm_is_moving_to(cluster):
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)

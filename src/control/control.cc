@@ -3,6 +3,7 @@
 #include "control/commands.h"
 #include "control/controller.h"
 #include "control/election.h"
+#include "protocol/records/life_record.h"
 
 namespace keel {
 namespace {
@@ -46,14 +47,21 @@ struct Control::Parts {
     }));
   }
 
+  // This host may have started just as its site was being declared lost. But if this very life was declared
+  // lost, the daemon is about to exit.
+  void rejoin_site() {
+    ports.leases.get(life_key(config.self.name), lifetime.guard([this](const Result<Entry>& entry) {
+      if (const auto life = entry.and_then(decode_life); life && !life->lost) register_host();
+    }));
+  }
+
   // `keel host remove` refuses a host that a VM uses, so such a host's record was deleted by mistake.
   void keep_registered() {
     alarms.after(kOwnRecordCheck, [this] { keep_registered(); });
     if (introductions == 0) return;
     ports.leases.get(host_key(config.self.name), lifetime.guard([this](const Result<Entry>& entry) {
       if (!entry) return;
-      // This host may have started just as its site was being declared lost.
-      if (const auto own = decode_host(*entry); own && own->site_lost) return register_host();
+      if (const auto own = decode_host(*entry); own && own->site_lost) return rejoin_site();
       // A controller's round may have missed the record just before it was written again.
       if (entry->revision != 0) return registered ? void() : register_host();
       for (const ReplicaStatus& replica : node.report().replicas) {

@@ -75,6 +75,28 @@ Result<> refuse_if_calling(const Fleet& fleet, const std::vector<HostId>& hosts)
   return {};
 }
 
+// The hosts of its members, and those that its holder may make members before a stop takes effect.
+std::vector<std::vector<HostId>> possible_members(const VmRecord& vm) {
+  std::vector<HostId> present;
+  std::ranges::transform(vm.members, std::back_inserter(present), &Member::host);
+  Goal relieved = vm.goal;
+  if (relieved.stand_in) relieved.keep_stand_in();
+  return {present, vm.goal.hosts, relieved.hosts};
+}
+
+bool loses_majority(const Fleet& fleet, const VmRecord& vm, const std::vector<HostId>& members,
+                    const std::vector<HostId>& stopping) {
+  const auto stops = [&](const HostId& name) { return std::ranges::count(stopping, name) > 0; };
+  const size_t left = std::ranges::count_if(members, [&](const HostId& name) {
+    if (stops(name)) return false;
+    if (vm.member_on(name) == nullptr) return true;  // It joins only once it is current.
+    // A holder takes a moment to notice a dead backup, so the host must have answered too.
+    const FleetHost* host = fleet.host(name);
+    return host != nullptr && host->up() && !host->report->leaving && fleet.current(vm, name);
+  });
+  return left < kMajority && std::ranges::any_of(members, stops);
+}
+
 }  // namespace
 
 Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
@@ -109,18 +131,12 @@ Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
 }
 
 Result<> check_ok_to_stop(const Fleet& fleet, const std::vector<HostId>& hosts) {
-  const auto stops = [&](const Member& member) { return std::ranges::count(hosts, member.host) > 0; };
-  return refuse_if_any(fleet, hosts, "these VMs would have no current majority",
-                       [&](const VmRecord& vm) {
-                         const size_t left = std::ranges::count_if(vm.members, [&](const Member& member) {
-                           // A holder takes a moment to notice a dead backup, so the host must have answered
-                           // too.
-                           const FleetHost* host = fleet.host(member.host);
-                           return !stops(member) && host != nullptr && host->up() && !host->report->leaving &&
-                                  fleet.current(vm, member.host);
-                         });
-                         return left < kMajority && std::ranges::any_of(vm.members, stops);
-                       })
+  const auto is_at_risk = [&](const VmRecord& vm) {
+    return std::ranges::any_of(possible_members(vm), [&](const std::vector<HostId>& members) {
+      return loses_majority(fleet, vm, members, hosts);
+    });
+  };
+  return refuse_if_any(fleet, hosts, "these VMs would have no current majority", is_at_risk)
       .and_then([&] { return refuse_if_unexplained(fleet, hosts); })
       .and_then([&] { return refuse_if_calling(fleet, hosts); });
 }

@@ -117,9 +117,11 @@ Result<Layout> Placer::place(ImageSizes sizes, const std::string& prefer_site) c
   return why_full(sizes);
 }
 
-Result<HostId> Placer::replacement(const Layout& layout, const HostId& leaving) const {
+Result<HostId> Placer::replacement(const Layout& layout, const HostId& leaving,
+                                   std::set<HostId> except) const {
+  except.insert(leaving);
   const Hosts others = staying(layout, leaving);
-  const Host* best = others.empty() ? nullptr : best_backup(layout, others, find(leaving));
+  const Host* best = others.empty() ? nullptr : best_backup(layout, others, except);
   if (best != nullptr) return best->name();
   return fail(Errc::busy, "no other host {} is up, uncordoned and has {} MiB of disk free",
               sites_.one_for_each_replica() ? "in a third site" : "on a third rack",
@@ -136,7 +138,7 @@ std::optional<HostId> Placer::in_further_site(const Layout& layout, const HostId
   if (from->record().site.empty() || !is_used(from->record().site) ||
       std::ranges::all_of(sites_.standing(), is_used))
     return std::nullopt;
-  const Host* best = best_backup(layout, others, from);
+  const Host* best = best_backup(layout, others, {leaving});
   const bool helps = best != nullptr && !best->record().site.empty() && !is_used(best->record().site) &&
                      best->has_memory_to_back(layout.sizes, others.front()->domain);
   return helps ? std::optional(best->name()) : std::nullopt;
@@ -311,7 +313,8 @@ size_t Placer::overreach(const Host& host, const Hosts& others) const {
   return farthest - kReach;
 }
 
-const Placer::Host* Placer::best_backup(const Layout& layout, const Hosts& others, const Host* except) const {
+const Placer::Host* Placer::best_backup(const Layout& layout, const Hosts& others,
+                                        const std::set<HostId>& except) const {
   const ImageSizes sizes = layout.sizes;
   const size_t primary_domain = others.front()->domain;
   // Counting the primary's domain again spreads that domain's VMs, so that its loss burdens no one host.
@@ -321,7 +324,7 @@ const Placer::Host* Placer::best_backup(const Layout& layout, const Hosts& other
   };
   const Host* best = nullptr;
   for (const Host& host : ring_) {
-    if (&host == except || !can_join(host, sizes, others)) continue;
+    if (except.contains(host.name()) || !can_join(host, sizes, others)) continue;
     if (best == nullptr || cost(host) < cost(*best)) best = &host;
   }
   return best;

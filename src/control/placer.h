@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "control/fleet.h"
 
@@ -33,7 +34,7 @@ class Placer {
   // For a new VM. Errc::busy says why there is no room.
   Result<Layout> place(ImageSizes sizes, const std::string& prefer_site = {}) const;
   // The best host to take over the replica on `leaving`. It may dip into the memory that is kept.
-  Result<HostId> replacement(const Layout& layout, const HostId& leaving) const;
+  Result<HostId> replacement(const Layout& layout, const HostId& leaving, std::set<HostId> except = {}) const;
   // The same in a site that has none of the VM's replicas, if `leaving` shares its own. It leaves that
   // memory.
   std::optional<HostId> in_further_site(const Layout& layout, const HostId& leaving) const;
@@ -92,7 +93,8 @@ class Placer {
   static std::pair<bool, bool> site_cost(const Host& host, const Layout& layout, const Hosts& others);
   static size_t called_for(const Host& spare, const Host& seat);
   size_t overreach(const Host& host, const Hosts& others) const;
-  const Host* best_backup(const Layout& layout, const Hosts& others, const Host* except = nullptr) const;
+  const Host* best_backup(const Layout& layout, const Hosts& others,
+                          const std::set<HostId>& except = {}) const;
   tl::unexpected<Error> why_full(ImageSizes sizes) const;
 
   Sites sites_;

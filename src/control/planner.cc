@@ -140,7 +140,11 @@ class Planner::Look {
       change(vm, abandoned_goal(*vm), "giving up: " + why);
       return true;
     }
-    const auto other = placer_.replacement(layout_of(*vm, vm->goal), replica->host);
+    std::set<HostId>& tried = memory_.out_of_reach_[vm->id];
+    tried.insert(replica->host);
+    const Layout layout = layout_of(*vm, vm->goal);
+    if (!placer_.replacement(layout, replica->host, tried)) tried.clear();  // Each has had its turn.
+    const auto other = placer_.replacement(layout, replica->host, tried);
     if (!other) return false;
     change(vm, with_replica_moved(vm->goal, replica->host, *other), fmt::format("using {}: {}", *other, why));
     return true;
@@ -304,6 +308,10 @@ class Planner::Look {
 Plan Planner::plan(const Fleet& fleet, Placer& placer, Time now, const std::set<HostId>& lost) {
   away_.begin_look(now);
   lagging_.begin_look(now);
+  auto tried = std::exchange(out_of_reach_, {});
+  for (const Vm& vm : fleet.vms) {
+    if (!at_rest(*vm)) out_of_reach_.insert(tried.extract(vm->id));
+  }
 
   Plan plan = Look(*this, fleet, placer, lost).run();
 

@@ -41,6 +41,8 @@ class Planner {
   bool stand_ins_;
   Streaks<HostId> away_;
   Streaks<std::pair<VmId, HostId>> lagging_;
+  // For each VM that is not at rest, the destinations that its holder could not reach.
+  std::map<VmId, std::set<HostId>> out_of_reach_;
 
   std::optional<Time> calm_since_;
   size_t hosts_up_ = 0;

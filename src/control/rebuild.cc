@@ -15,6 +15,21 @@ constexpr Duration kSurveyWait = 3s;
 // Each host sees the seal at its next check, and then finishes its writes.
 constexpr Duration kHoldWait = timing::kStoreCheck + 5s;
 
+// The store may have forgotten that a site was declared lost. To name all its hosts as lost says so again.
+std::vector<Entry> marks_of_lost_sites(const std::map<HostId, HostRecord>& hosts,
+                                       const std::set<HostId>& lost) {
+  std::set<std::string> standing;
+  for (const auto& [name, host] : hosts) {
+    if (!lost.contains(name)) standing.insert(host.site);
+  }
+  std::vector<Entry> marks;
+  for (auto [name, host] : hosts) {
+    if (host.site.empty() || standing.contains(host.site) || std::exchange(host.site_lost, true)) continue;
+    marks.push_back({host_key(name), encode_host(host), host.revision});
+  }
+  return marks;
+}
+
 class Rebuild : public std::enable_shared_from_this<Rebuild> {
  public:
   Rebuild(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done)
@@ -50,6 +65,7 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
                     options_.domains[name] = sites.domain_of(host);
                     versions_[name] = host.version;
                   }
+                  site_marks_ = marks_of_lost_sites(hosts, options_.lost);
                   for (const auto& [host, rack] : racks_) options_.expected.insert(host);
                   next();
                 }));
@@ -165,6 +181,7 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
                   auto plan = plan_rebuild(stored, racks_, reports_, options_);
                   if (!plan) return done_(pass_on(plan));
                   plan_ = std::move(*plan);
+                  std::ranges::copy(site_marks_, std::back_inserter(plan_.writes));
                   store_.get(kFloorKey, then<Entry>([this](const Entry& floor) {
                                const Generation before = decode_floor(floor).value_or(Generation{});
                                plan_.writes.push_back(
@@ -243,6 +260,7 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
   std::map<HostId, std::string> racks_;
   std::map<HostId, Version> versions_;
   std::map<HostId, HostReport> reports_;
+  std::vector<Entry> site_marks_;
   Result<> ready_;  // For the next step.
   Seal seal_;
   Entry held_;  // The seal, once it holds the hosts still.

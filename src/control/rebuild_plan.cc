@@ -84,6 +84,14 @@ std::optional<bool> include_a_majority(const std::vector<Found>& all) {
   return has_most(latest.members) && std::ranges::all_of(all, leaves_them_most);
 }
 
+// A takeover would wait for a damaged replica that is the freshest. But a majority that is whole and not
+// suspect has every commit, which is known only until the rebuild makes suspects of all.
+void prefer_sound_majority(std::vector<Found>& replicas, std::vector<Found> witnesses) {
+  std::erase_if(witnesses, [](const Found& each) { return each.replica->copying || each.replica->suspect; });
+  if (!witnesses.empty() && include_a_majority(witnesses).value_or(false))
+    std::ranges::stable_partition(replicas, [](const Found& each) { return !each.replica->copying; });
+}
+
 // The nearest to that for older hosts: another followed the same holder under the same roster, if it has one.
 bool include_a_pair(const std::vector<Found>& replicas) {
   const ReplicaStatus& freshest = *replicas.front().replica;
@@ -127,6 +135,7 @@ struct Planner {
     const Generation generation{highest.value + kGenerationLeap};
     plan.floor = std::max(plan.floor, generation);
     keep_latest_vm(traces);
+    prefer_sound_majority(traces.replicas, traces.witnesses);
     if (traces.replicas.empty() && !(traces.record && traces.record->goal.deleted)) {
       // A host that was left out may have all of it. It would obey a tombstone, and a missing record deletes
       // nothing.
@@ -189,6 +198,10 @@ struct Planner {
       }
     }
     for (const auto& [host, replica] : traces.replicas) seat(host, kNoReplica);
+    // Two members share a site while another site is lost.
+    for (const auto& [host, replica] : traces.replicas) {
+      if (std::ranges::count(freshest.members, Seat{host, replica->id}) > 0) seat(host, kNoReplica, true);
+    }
     for (const HostId& host : known ? old->goal.hosts : std::vector<HostId>{}) seat(host, kNoReplica);
     // Repair then chooses a host with room.
     for (const HostId& host : options.lost) seat(host, kNoReplica);

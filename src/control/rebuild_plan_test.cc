@@ -45,6 +45,30 @@ TEST_P(NamesakesTest, IfNeitherRecordKnowsOfTheOtherTheHigherGenerationHasTheNam
 // The other host's report is read first, and then last.
 INSTANTIATE_TEST_SUITE_P(EitherOrder, NamesakesTest, testing::Values("0", "z"));
 
+TEST(RebuildPlan, ADamagedLongestLogLosesItsVoteOnlyToATrustedMajority) {
+  const std::vector<Seat> members{{{"a"}, {2}}, {{"b"}, {3}}, {{"c"}, {4}}};
+  for (const bool suspect : {false, true}) {
+    std::map<HostId, std::string> racks;
+    std::map<HostId, HostReport> reports;
+    for (const Seat& seat : members) {
+      const bool damaged = seat == members[0];
+      racks[seat.host] = seat.host.value;
+      reports[seat.host].replicas = {{.name = "vm",
+                                      .vm = {7},
+                                      .id = seat.replica,
+                                      .stamp = {1},
+                                      .copying = damaged,
+                                      .vouches_for = damaged ? 6U : 5U,
+                                      .suspect = suspect,
+                                      .members = members}};
+    }
+    const auto plan = plan_rebuild({}, racks, reports, {});
+    const VmRecord record = parse_record(plan.value().writes.at(0).value, 1).value();
+    EXPECT_EQ(record.has_member({"a"}, {2}), suspect);
+    EXPECT_EQ(record.has_member({"c"}, {4}), !suspect);
+  }
+}
+
 // The VM's freshest replicas were on hosts d and e. Those on a and b are of one generation.
 class StaleReplicasTest : public testing::Test {
  protected:

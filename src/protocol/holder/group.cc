@@ -137,6 +137,7 @@ void Group::adopt() {
     if (follower.promise) on_seating(follower.promise->seating);
   }
   log_ = local_.log();
+  inherited_ = lone_commit().number;
   feed_.adopted = log_.last().number;
   feed_.committed = local_.committed();
   feed_.keep_after = log_.base().number;
@@ -218,12 +219,20 @@ void Group::commit(const std::function<void(CheckpointNumber)>& each) {
   note_lone_commit();
 }
 
+Position Group::lone_commit() const {
+  const auto own = context_.lone_commits.find(record_.id);
+  Position latest = own == context_.lone_commits.end() ? Position{} : own->second;
+  for (const auto& [host, follower] : followers_)
+    latest = later_commit(latest, context_.leases.lone_commit(host, record_.id).value_or(Position{}));
+  return latest.generation >= record_.forced ? latest : Position{};
+}
+
 // Two disks that go back could undo what the third lacks, so the lease store is told of it. No output waits
 // for that.
 void Group::note_lone_commit() {
   if (!adopted_) return;
   const Time now = context_.now();
-  const CheckpointNumber confirmed = std::min(feed_.committed, feed_.last_output);
+  const CheckpointNumber confirmed = std::min(feed_.committed, std::max(feed_.last_output, inherited_));
   CheckpointNumber shared = confirmed;
   for (const Member& member : record_.members) {
     const Follower* promised = follower(member);

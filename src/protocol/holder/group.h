@@ -92,6 +92,8 @@ class Group {
   Generation generation() const { return record_.generation; }
   const Log& log() const { return log_; }
   CheckpointNumber committed() const { return feed_.committed; }
+  // The latest commit that the lease store is known to have a note of, or zeros.
+  Position noted_commit() const { return later_commit(record_.committed, lone_commit()); }
   const std::map<HostId, Follower>& followers() const { return followers_; }
   const Follower* follower(const Member& member) const;  // If that very replica has promised.
   bool votes(const Member& member) const;  // It is in touch, has this generation's stamp and is not suspect.
@@ -114,6 +116,7 @@ class Group {
   void note_void(const HostId& from, const Seating& stored);
   bool counts(const Member& member) const { return !member.out || pair_knows_void_; }
   void pump();
+  Position lone_commit() const;  // The latest that any of the VM's hosts has noted, or zeros.
   void note_lone_commit();
   void release(const Feeder* spare = nullptr);  // Sends what was held back, to all but that one.
   const Feeder* spare_backup();
@@ -156,7 +159,8 @@ class Group {
   Time next_read_ = kLongAgo;
   // A commit that some member lacks, and since when.
   std::optional<std::pair<CheckpointNumber, Time>> unshared_;
-  CheckpointNumber noted_ = 0;  // The latest lone commit.
+  CheckpointNumber noted_ = 0;      // The latest lone commit.
+  CheckpointNumber inherited_ = 0;  // That of earlier holders, whose hosts may leave the VM.
   std::optional<CheckpointNumber> damaged_;
   Lifetime life_;
 };

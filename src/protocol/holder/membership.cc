@@ -22,6 +22,13 @@ bool unmarks(const std::vector<Member>& before, const std::vector<Member>& after
   return same_replicas(before, after) && std::ranges::none_of(after, &Member::out);
 }
 
+// An heir has not read its predecessor's note, but has committed all that it covers. A takeover may not have.
+Position latest_commit(const Group& group) {
+  const Position noted = group.noted_commit();
+  const bool ahead = noted.generation >= group.record().forced && noted.number >= group.committed();
+  return ahead ? noted : Position{group.generation(), group.committed()};
+}
+
 }  // namespace
 
 // A pending change of who the members are would change which pair must know of the void.
@@ -238,7 +245,10 @@ void Membership::send_swap() {
   next_try_ = Time::max();
   VmRecord next = change_->before;
   next.members = change_->members;
-  if (!same_replicas(next.members, change_->before.members)) next.raise_roster();
+  if (!same_replicas(next.members, change_->before.members)) {
+    next.raise_roster();
+    next.committed = latest_commit(group_);
+  }
   context_.directory.swap(next, life_.guard([this](const Result<VmRecord>&) {
     // The same swap again is harmless, and its answer settles the first one too.
     next_try_ = context_.now() + timing::kLease / 2;

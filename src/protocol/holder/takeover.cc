@@ -74,25 +74,39 @@ bool Takeover::has_every_commit(const Freshness& freshness) const {
 // One that the lease store knows of, or 0. A later stamp shows that a later takeover has judged it, and an
 // operator may have given it up.
 CheckpointNumber Takeover::missed_commit(const Freshness& freshness) const {
-  const VmRecord& record = group_.record();
-  CheckpointNumber missed = 0;
-  for (const auto& [host, follower] : group_.followers()) {
-    const auto commit = context_.leases.lone_commit(host, record.id);
-    if (commit && commit->generation >= std::max(record.forced, freshness.stamp) &&
-        commit->number > freshness.last)
-      missed = std::max(missed, commit->number);
-  }
-  return missed;
+  const Position commit = group_.noted_commit();
+  const bool judged = commit.generation < std::max(group_.record().forced, freshness.stamp);
+  return !judged && commit.number > freshness.last ? commit.number : 0;
 }
 
+// A log that damage has destroyed still shows how long it was, even if its disk has had to take a new id.
+bool Takeover::has_lost_more(const Member& member, const Freshness& freshness) const {
+  const auto host = group_.followers().find(member.host);
+  if (host == group_.followers().end()) return false;
+  const std::optional<Promise>& promise = host->second.promise;
+  return promise && promise->log.lost && promise->freshness > freshness;
+}
+
+// Only members that are not suspect can show that what a fresher one had was never committed.
 bool Takeover::is_freshest_of_quorum(const Freshness& freshness) const {
   return freshness.whole && is_quorum(members_, [&](const Member& member) {
            const Follower* follower = group_.follower(member);
-           if (follower == nullptr || follower->promise->freshness <= freshness)
-             return group_.standing(member);
-           // Damaged pages can be mended, and a suspect may be old as well. So only a lost log is given up.
-           return follower->promise->log.lost ? Standing::gone : Standing::absent;
+           const bool fresher = follower != nullptr && follower->promise->freshness > freshness;
+           return fresher || has_lost_more(member, freshness) ? Standing::absent : group_.standing(member);
          });
+}
+
+// The member whose destroyed log was longer than any that is left, once all have answered.
+const Member* Takeover::longest_lost_log() const {
+  Freshness left;
+  for (const auto& [host, follower] : group_.followers()) {
+    if (group_.record().member_on(host) == nullptr) continue;
+    if (!follower.promise) return nullptr;
+    if (!follower.promise->log.lost) left = std::max(left, follower.promise->freshness);
+  }
+  const auto found =
+      std::ranges::find_if(members_, [&](const Member& member) { return has_lost_more(member, left); });
+  return found == members_.end() ? nullptr : &*found;
 }
 
 void Takeover::choose_log() {
@@ -250,6 +264,12 @@ std::string Takeover::describe() const {
         "checkpoint {} was committed, and no replica that answers has it and is trusted: bring back any disk "
         "that has, and if the VM still waits, run `keel vm recover`",
         lost_commit_);
+  }
+  if (const Member* damaged = step_ == Step::fence ? longest_lost_log() : nullptr) {
+    return fmt::format(
+        "damage has destroyed the end of the log on {}, and no other replica can show that it was never "
+        "committed: run `keel vm recover`",
+        damaged->host);
   }
   constexpr std::array kSteps{"fencing a majority of replicas", "fetching the freshest log",
                               "bringing a majority of replicas up to date", "reading the VM's state",

@@ -46,6 +46,8 @@ class Takeover {
   void choose_source();
   bool has_every_commit(const Freshness& freshness) const;
   bool is_freshest_of_quorum(const Freshness& freshness) const;
+  bool has_lost_more(const Member& member, const Freshness& freshness) const;
+  const Member* longest_lost_log() const;
   CheckpointNumber missed_commit(const Freshness& freshness) const;
   void fetch();
   bool source_lost() const;

@@ -208,6 +208,9 @@ void Lives::register_after(const LifeRecord& before) {
   }
   context_.was_lost = context_.was_lost || before.lost;
   enter(Stage::registering, kStarting);
+  // A lease store that was rebuilt has forgotten notes that this daemon still has.
+  for (const auto& [vm, commit] : before.commits)
+    context_.lone_commits[vm] = later_commit(context_.lone_commits[vm], commit);
   const uint64_t serial = std::max(before.serial, first_serial(context_.leases.seal()->era)) + 1;
   unwritten_ = {.serial = serial,
                 .life = {serial},
@@ -219,13 +222,15 @@ void Lives::register_after(const LifeRecord& before) {
                 .version = own_versions().newest,
                 .unknown = before.unknown,
                 .reached = before.disk == identity_.id ? before.reached : 0,
-                .commits = before.commits,
+                .commits = context_.lone_commits,
                 .place = context_.config.place.id};
   if (before.version >= kSeventhLevel) {
     const bool moved_on = before.place != unwritten_->place && before.disk != identity_.id;
     unwritten_->former_place = moved_on ? before.place : before.former_place;
+    unwritten_->earlier_places = before.places_left();
+    for (const PlaceId place : {unwritten_->place, unwritten_->former_place})
+      unwritten_->earlier_places.erase(place);
   }
-  context_.lone_commits = before.commits;
   write();
 }
 

@@ -36,6 +36,8 @@ LifeRecord parse_life(json in) {
                     .place = {from_hex(take_or(in, "place", "0"))},
                     .former_place = {from_hex(take_or(in, "former_place", "0"))},
                     .began = take_or(in, "began", Revision{0})};
+  for (const json& place : take_or(in, "earlier_places", {}))
+    record.earlier_places.insert(PlaceId{from_hex(place)});
   if (in.contains("stopped_at")) {
     record.left = Evidence{record.life, disk, take(in, "stopped_at")};
     for (const json& vm : take(in, "suspects")) record.left->suspects.push_back({from_hex(vm)});
@@ -57,6 +59,12 @@ LifeRecord LifeRecord::declared_lost() const {
   return next;
 }
 
+std::set<PlaceId> LifeRecord::places_left() const {
+  std::set<PlaceId> places = version >= kEighthLevel ? earlier_places : std::set<PlaceId>{};
+  if (version >= kSeventhLevel && former_place) places.insert(former_place);
+  return places;
+}
+
 std::string life_key(const HostId& host) { return std::string(kLifeKeyPrefix).append(host.value); }
 
 std::string encode_life(const LifeRecord& record) {
@@ -73,6 +81,7 @@ std::string encode_life(const LifeRecord& record) {
   if (record.began != 0) out["began"] = record.began;
   if (record.place) out["place"] = to_hex(record.place.value);
   if (record.former_place) out["former_place"] = to_hex(record.former_place.value);
+  for (const PlaceId place : record.earlier_places) out["earlier_places"].push_back(to_hex(place.value));
   for (const auto& [vm, at] : record.commits)
     out["commits"][to_hex(vm.value)] = json::array({at.generation.value, at.number});
   if (record.left) {

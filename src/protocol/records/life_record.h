@@ -2,7 +2,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
+#include <tuple>
 
 #include "protocol/ports/evidence.h"
 #include "protocol/ports/lease_store.h"
@@ -21,6 +23,10 @@ constexpr Era era_of(uint64_t serial) { return {std::max<uint64_t>(serial >> 32,
 // For each of some VMs, a checkpoint that was committed while one of its members was behind. No third disk
 // would show its loss.
 using LoneCommits = std::map<VmId, Position>;
+
+constexpr Position later_commit(Position one, Position other) {
+  return std::tie(one.generation, one.number) < std::tie(other.generation, other.number) ? other : one;
+}
 
 struct LifeRecord {
   // The host's disk notes each serial once it is stored, so a lower one shows that the store went back.
@@ -42,7 +48,10 @@ struct LifeRecord {
   PlaceId place;
   PlaceId former_place;
   Revision began = 0;  // Of the write that began this life. It is 0 in that write, and void as they are.
+  std::set<PlaceId> earlier_places;  // Those that it left so before `former_place`. Void below version 8.
 
+  // The places that the host has left for a disk of another id, and has not used since.
+  std::set<PlaceId> places_left() const;
   Revision first_revision() const { return began != 0 && version >= kSeventhLevel ? began : revision; }
   // It counts as a new life, so a daemon that is in fact running has no vote, and exits.
   LifeRecord declared_lost() const;

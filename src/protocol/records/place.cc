@@ -24,8 +24,8 @@ PlaceVerdict judge_place(const Place& place, const DiskIdentity& disk, StoreAge 
   if (just(Place::Origin::made)) return PlaceVerdict::own;
   if (!just(Place::Origin::returned)) return PlaceVerdict::disowned;
   // No other folder has voted under the id of one that the host left for another disk.
-  return age == StoreAge::current || (bound && record.former_place == place.id) ? PlaceVerdict::own
-                                                                                : PlaceVerdict::unproven;
+  return age == StoreAge::current || record.places_left().contains(place.id) ? PlaceVerdict::own
+                                                                             : PlaceVerdict::unproven;
 }
 
 }  // namespace keel

@@ -46,6 +46,7 @@ VmRecord take_record(json& in) {
                   .doubted = {take(in, "doubted")},
                   .roster = take_or(in, "roster", 0)};
   record.name_reused = take_or(in, "name_reused", false);
+  record.committed = {{take_or(in, "committed_in", 0)}, take_or(in, "committed", 0)};
   if (in.at("goal").empty()) in.erase("goal");
   for (json& member : take(in, "members")) {
     record.members.push_back(
@@ -192,6 +193,10 @@ std::string encode_record(const VmRecord& record) {
              {"buried", std::move(buried)}};
   if (record.sizes.key_pages != 0) known["key_pages"] = record.sizes.key_pages;
   if (record.name_reused) known["name_reused"] = true;
+  if (record.committed.number != 0) {
+    known["committed"] = record.committed.number;
+    known["committed_in"] = record.committed.generation.value;
+  }
   if (record.roster != 0) known["roster"] = record.roster;
   return stored_json::join(known, std::move(unknown));
 }

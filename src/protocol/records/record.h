@@ -86,6 +86,9 @@ struct VmRecord {
   std::string unknown;  // The fields of later versions, the goal's and the members' included (stored_json.h).
   // An earlier VM of this name may have taken requests, so a request must say which VM it is for.
   bool name_reused = false;
+  // The latest of its hosts' LoneCommits when the members last changed. No takeover reads those of a host
+  // that has left.
+  Position committed;
 
   const Member* member_on(const HostId& host) const;
   bool has_member(const HostId& host, ReplicaId replica) const;
