@@ -13,4 +13,5 @@ The two cases can leave the same bytes, since no disk records a commit before it
 
 **What is left.** An emptied disk shows no length. One of those beside an old disk looks just like one beside a power cut, after which the VM must resume.
 
-**Test.** `test_an_old_disk_and_a_destroyed_log_undo_no_commit`.
+**Test.** `test_an_old_disk_and_a_destroyed_log_undo_no_commit`. `Lives.ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects` asked for the unsafe resume.
+`Lives.TwoSuspectsNeedConsentToPassALongerLogThatDamageHasTaken` has its faults, and expects the pause and then a recovery that loses nothing.

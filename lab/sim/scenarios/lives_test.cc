@@ -1,4 +1,5 @@
 // Old disks, clones and reboots: what a restarted host must prove, and what that may cost.
+#include "protocol/records/salvage.h"
 #include "sim/scenarios/scenario.h"
 #include "storage/segments/survey.h"
 
@@ -102,7 +103,8 @@ TEST_F(Lives, AHostBeginsNoLifeInAPlaceThatItsRecordDoesNotName) {
   expect_resumes_with(confirm(A));
 }
 
-TEST_F(Lives, ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects) {
+// The disks would be the same if B had stored that checkpoint, and then gone back.
+TEST_F(Lives, TwoSuspectsNeedConsentToPassALongerLogThatDamageHasTaken) {
   const Request& confirmed = confirm(A);
   drop(on_data_lane());
   cut_one_more();
@@ -115,6 +117,17 @@ TEST_F(Lives, ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects) {
   A.lose_power();
   world.network.heal();
   for (Host* host : {&A, &B, &C}) host->start();
+  const size_t resumed = count(EventKind::resumed);
+  wait(5s);
+  EXPECT_EQ(count(EventKind::resumed), resumed);
+
+  const Result<Salvage> plan = plan_salvage(
+      vm().record(), {{A.name, A.node().report()}, {B.name, B.node().report()}, {C.name, C.node().report()}});
+  ASSERT_TRUE(plan) << plan.error().message;
+  world.host(plan->survivor)
+      .node()
+      .force(
+          vm().record(), [](const auto&) {}, plan->holder_is_stuck);
   expect_resumes_with(confirmed);
 }
 
