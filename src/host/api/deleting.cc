@@ -1,5 +1,6 @@
 #include "host/api/deleting.h"
 
+#include "client/errors.h"
 #include "host/api/forward.h"
 #include "host/api/hostname_routes.h"
 #include "host/api/overview.h"
@@ -29,6 +30,20 @@ Callback<VmRecord> tidy_up_and_reply(const Services& services, const Exchange& e
 void delete_at_once(const Services& services, const Exchange& exchange, const Change& change) {
   services.node.change_goal(exchange.names().vm, if_wanted(exchange, change),
                             tidy_up_and_reply(services, exchange), /*fences=*/true);
+}
+
+// A delete ends the holder that is to answer it. If that leaves it in doubt, the lease store can say.
+void settle_doubt_by_record(const Services& services, const Exchange& original, const VmRecord& tombstone) {
+  original.review_answer([&services, tombstone, request = original.request(), names = original.names()](
+                             HttpResponse answer, const HttpRespond& send) {
+    const Result<HttpResponse> checked = check_response(answer);
+    if (checked || checked.error().code != Errc::unknown) return send(std::move(answer));
+    const Exchange exchange(request, names, send);
+    services.node.read_record(names.vm, [=, &services](const Result<VmRecord>& now) {
+      const bool is_gone = now ? now->id != tombstone.id : now.error().code == Errc::not_found;
+      is_gone ? tidy_up_and_reply(services, exchange)(tombstone) : exchange.respond(answer);
+    });
+  });
 }
 
 void delete_on_holder(const Services& services, const Exchange& original, const Change& change) {
@@ -71,7 +86,11 @@ void delete_vm(const Services& services, const Exchange& exchange, const Change&
             return now.goal.deleted ? change(now) : tl::unexpected(absent);
           });
         }
-        if (const Result<Goal> goal = record.and_then(change); !goal) return exchange.refuse(goal.error());
+        const Result<Goal> goal = record.and_then(change);
+        if (!goal) return exchange.refuse(goal.error());
+        VmRecord tombstone = *record;
+        tombstone.goal = *goal;
+        settle_doubt_by_record(services, exchange, tombstone);
         (services.node.level() < kEighthLevel ? delete_beside_older_hosts : delete_on_holder)(
             services, exchange, change);
       });
