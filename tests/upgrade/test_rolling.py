@@ -239,6 +239,10 @@ def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots,
 
         assert "late" not in old_kernels(cluster)
         business.renew_kernels()
+        # The earlier release does not reconcile, so it waits for the entry that its old kernel left.
+        [entry] = [swap for swap in cluster.keel("vm", "swaps", "go")["swaps"] if swap["program"] == "ended"]
+        assert entry["unreported"]
+        cluster.keel("vm", "swaps", "go", acknowledge=entry["id"])
         cluster.keel("vm", "restart", "go", back=True, timeout=120)
         operator.settle()
         business.pay_ten_more(THIS_TREE)
