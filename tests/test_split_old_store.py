@@ -62,7 +62,7 @@ def test_a_cut_off_hosts_old_record_leaves_a_namesake_running(cluster, reaches_t
     cluster.wait_until_protected("vm")
     cluster.dev("partition", "h1", from_="lease-store")
     cut = cluster.dev("partition", "h1", from_=["h2", "h3", "h4"])["fault"]
-    assert cluster.call("DELETE", "/v1/vms/vm", via=["h2"], patience=20).status < 300
+    assert cluster.call("DELETE", "/v1/vms/vm?accept_loss=true", via=["h2"], patience=20).status < 300
     wait_for(lambda: len(cluster.events(kind="replica_removed")) == 2, "the deletion")
     for host in ("h2", "h3", "h4"):
         cluster.dev("restart", host)

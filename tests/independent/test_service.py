@@ -60,7 +60,7 @@ def test_the_ledger_the_replies_and_the_bank_agree(till: Till) -> None:
 
         cluster.bank("stall", seconds=3)
         cluster.wait_for_vm(till.name, lambda vm: vm["open_requests"])
-        assert till.ask("/crash") == ABANDONED
+        till.crash()
         till.assert_runs(3)
     till.judge()
 

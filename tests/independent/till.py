@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from fnmatch import fnmatch
 from pathlib import Path
 
 from harness import BUILD, Cluster, wait_for
@@ -22,6 +23,7 @@ class Till:
         """The folder's `root` must have Python."""
         self.cluster, self.folder, self.name, self.root = cluster, folder, name, folder / "root"
         self.replies: dict[str, str] = {}
+        self.owed: set[str] = set()
         self.numbers = itertools.count(1)
         shutil.copy(TESTS / "guests/till.py", self.root)
 
@@ -72,6 +74,18 @@ class Till:
         assert self.ask("/") == f"{release}/{release}/{release}"
         assert self.pay().endswith(f" {release}/{release}/{release}")
 
+    def crash(self) -> None:
+        """The next program waits if, and only if, this one was owed outcomes. An operator notes them."""
+        restarts = self.cluster.vm(self.name)["program"]["restarts"]
+        assert self.ask("/crash") == ABANDONED
+        vm = self.cluster.wait_for_vm(self.name, lambda vm: vm["program"]["restarts"] > restarts, timeout=200)
+        listing = self.cluster.keel("vm", "swaps", self.name)
+        owed = [swap for swap in listing["swaps"] if swap["program"] == "ended"]
+        assert vm["held"] == bool(owed)
+        self.owed |= {swap["key"] for swap in owed}
+        if owed:
+            self.cluster.keel("vm", "swaps", self.name, acknowledge=listing["through"])
+
     @contextmanager
     def under_load(self, clients: int = 12, seconds: float = 0) -> Iterator[None]:
         stop = threading.Event()
@@ -115,6 +129,8 @@ class Till:
 
         assert sorted(path[5:] for path in accepted if path.startswith("/pay/")) == sorted(self.replies)
         assert len({line.split()[0] for line in bank}) == len(bank)
+        for key in self.owed:  # The list hides the secrets, which are digits.
+            assert any(fnmatch(line, key.replace("*", "?") + " *") for line in bank), key
         assert Counter(ledger) <= Counter(bank)
         confirmed = sorted(reply for reply in self.replies.values() if reply not in ("", ABANDONED))
         for lines in (bank, ledger):
