@@ -161,7 +161,8 @@ def test_each_copy_is_whole_and_made_once_while_the_vm_moves_and_fails_over(clus
     with ThreadPoolExecutor() as pool:
         loops = [pool.submit(write), pool.submit(read)]
         try:
-            for fault in [fail_over, lambda *_: insist(cluster, "vm", "move", "vm")] * 2:
+            moves = [lambda *_: cluster.keel("vm", "move", "vm")] * 2  # These must succeed at once.
+            for fault in moves + [fail_over, lambda *_: insist(cluster, "vm", "move", "vm")] * 2:
                 before = len(made)
                 wait_for(lambda: len(made) > before or loops[0].done(), "another copy", 90)
                 fault(cluster, "vm")
