@@ -3,9 +3,10 @@
 //   state          which release the program sees, and what was under way
 //   listing-NAME   a release's items, in order of path
 //   shipped-NAME   what its root had, at the paths where that listing has been changed for an overwrite
-//   links-NAME     its hard links, at the paths where another release may have others
+//   links-NAME     the hard links that its roots had
 //   spent          the keys of the files that the guest has removed, from any release that it ever had, and
-//                  other keys for those that it had changed when they gave way
+//                  other keys for those that it had changed when they gave way. A disk that began with
+//                  no listing also has one for each folder that it had when it got one
 //   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
 //   reserve        blocks for going back on a disk that the guest has filled
 //
@@ -40,6 +41,11 @@ uint64_t changed_key_of(const Item& item);
 inline constexpr std::array<std::string_view, 3> kJournalEndings{"-wal", "-shm", "-journal"};
 // Nothing if the path is not a journal's.
 std::optional<std::string> database_of(const std::string& path);
+
+// The paths of files with several names. Those of one file have the same number.
+using Links = std::map<std::string, uint64_t>;
+// Drops each path that shares its number with no other, and makes the numbers depend only on the names.
+Links in_groups(const Links& numbered);
 
 class ReleaseStore {
  public:
@@ -76,11 +82,10 @@ class ReleaseStore {
   // Undoes those changes in `listing`. False if there were none.
   bool restore_shipped(const std::string& name, Listing& listing);
 
-  // Items with the same `size` are to be names of one file, and those with another are not. They replace what
-  // the release had for their paths.
-  void write_links(const std::string& name, Listing links);
-  // How many of those paths are not like that now, and can be made so.
-  size_t count_wrong_links(const Listing& links);
+  Links links_of(const std::string& name);
+  void write_links(const std::string& name, const Links& links);
+  // How many names a switch between two such releases would join or part.
+  size_t count_wrong_links(const Listing& from, const Links& before, const Listing& to, const Links& after);
 
   // The keys of the files that the guest has removed or renamed. Each switch adds those of the release that
   // it leaves. `shown` is that release's listing as it was shipped.
@@ -95,6 +100,8 @@ class ReleaseStore {
   Inode in_slot(const Item& item);
   // Empties it. Only within a transaction.
   Place free_slot(const Item& item);
+  // Replaces what is in it with a copy that has no other name.
+  void give_own_slot(const Item& item);
 
   // Whether the file at the item's path has the item's content, whoever wrote that.
   bool has_content_of(const Item& item);
@@ -131,11 +138,11 @@ class ReleaseStore {
   bool has_written_journal(const Place& place);
 
   // In linking.cc.
+  // Items with the same `size` are to be names of one file, and those with another are not.
   // `mend` gets the file of which the item is to be a name, or 0 for one of its own, and returns the item's.
   void each_wrong_link(const Listing& links, const std::function<Inode(const Item&, Inode)>& mend);
-  Listing links_of(const std::string& name);
-  void relink(const std::string& name, const Kept& kept);
-  Inode give_own_file(const Item& item);
+  void relink(const std::string& from, const std::string& to, const Kept& kept);
+  Inode give_own_file(const Item& item, const Place& place);
 
   // In switching.cc.
   void make_room_for_loans(const std::string& name, const Kept& kept);

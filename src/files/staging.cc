@@ -24,6 +24,13 @@ std::string some_of(const std::vector<std::string>& conflicts) {
   return paths;
 }
 
+// Whether a folder still had all of its root's files when its disk got a listing. Disks keep the keys.
+enum class Past : uint8_t { whole, unknown };
+
+uint64_t folder_key(const std::string& path, Past past) {
+  return hash64(past == Past::whole ? "whole" : "unknown", hash64(path));
+}
+
 class Staging {
  public:
   Staging(Volume& volume, const Errand& errand, const Parcel& parcel,
@@ -34,6 +41,7 @@ class Staging {
     observe();
     write_base();
     list_next();
+    list_next_links();
     if (errand.ask == Ask::contents) return;  // The guest's data is no part of those.
     refuse_what_may_be_spent();
     claim_what_gives_way();
@@ -56,7 +64,7 @@ class Staging {
   Comparison compare() {
     Comparison found{.conflicts = conflicts()};
     if (unclear_overwrite_) ++found.changes;  // So that the root is sent, and refused.
-    found.changes += store_.count_wrong_links(next_links());
+    found.changes += store_.count_wrong_links(base_, base_links_, next_, next_links_);
     std::set<uint64_t> wanted;
     for (const auto& [path, item] : next_) {
       const auto last = base_.find(path);
@@ -94,11 +102,11 @@ class Staging {
     for (const Content& content : parcel_.contents) contents_[content.hash] = &content;
     for (const auto& [path, item] : next_) {
       if (needs_slot(item)) fill_slot(item);
+      if (shares_old_slot(item)) store_.give_own_slot(item);
       if (given_.contains(path) && has_new_content(item) && was_used(item)) kept_.insert(path);
     }
-    const Listing links = next_links();
-    store_.write_links(errand_.current, present_links(links));
-    store_.write_links(name, links);
+    store_.write_links(errand_.current, base_links_);
+    store_.write_links(name, next_links_);
     // If this release fails, the old one must find room for its data.
     if (volume_.usage().free_blocks < room / 16) throw Refusal{ENOSPC};
     store_.finish_release(name);
@@ -112,33 +120,29 @@ class Staging {
     return file != 0 && !volume_.is_folder(file) && volume_.status(file).st_nlink > 1;
   }
 
-  // A hard link matches none of the sender's items, so that the parcel says whether it is to stay one.
+  // A root's hard link matches none of the sender's items, so that the parcel says whether it is to stay one.
   uint64_t fingerprint_for_sender(const Item& item) const {
-    return linked_.contains(item.path) ? ~item.fingerprint() : item.fingerprint();
+    return base_links_.contains(item.path) ? ~item.fingerprint() : item.fingerprint();
   }
 
-  // For ReleaseStore::write_links.
-  Listing next_links() {
-    std::set<std::string_view> first_names;
-    for (const auto& [path, given] : given_) first_names.insert(given->same_as);
-    Listing links;
+  void list_next_links() {
+    Links links = base_links_;
+    std::erase_if(links, [this](const auto& link) {
+      return !next_.contains(link.first) || given_.contains(link.first);
+    });
+    links = in_groups(links);
     for (const auto& [path, given] : given_) {
-      if (!S_ISREG(given->item.mode) || !next_.contains(path)) continue;
-      const std::string& first = given->same_as.empty() ? given->item.path : given->same_as;
-      if (first_names.contains(first) || linked_.contains(path) ||
-          has_other_names(store_.in_slot(next_[path])))
-        (links[path] = next_[path]).size = hash64(first);
+      if (S_ISREG(given->item.mode))
+        links[path] = hash64(given->same_as.empty() ? given->item.path : given->same_as);
     }
-    return links;
-  }
-
-  Listing present_links(const Listing& at_paths) {
-    Listing links;
-    for (const auto& [path, item] : base_) {
-      if (S_ISREG(item.mode) && (at_paths.contains(path) || linked_.contains(path)))
-        (links[path] = item).size = at(path).inode;
+    next_links_ = in_groups(links);
+    // Names that are one file already must stay so on going back.
+    Links present;
+    for (const auto& [path, group] : next_links_) {
+      if (base_.contains(path) && !base_links_.contains(path) && has_other_names(at(path).inode))
+        present[path] = at(path).inode;
     }
-    return links;
+    base_links_.merge(in_groups(present));
   }
 
   // In this order, a stamp always has its item.
@@ -176,10 +180,10 @@ class Staging {
     std::optional<Listing> stored = store_.listing(errand_.current);
     base_changed_ = !stored;
     const bool unlisted = !stored;
-    knows_no_past_ = unlisted || (errand_.current.empty() && !errand_.previous);
     if (stored) base_ = std::move(*stored);
     if (store_.restore_shipped(errand_.current, base_)) base_changed_ = true;
     std::set<std::string> present;
+    Links linked;
     std::set<std::string> guests_folders;  // It may have moved them, with a root's files inside.
     walk(volume_, [&](const std::string& path, Inode inode, mode_t type) {
       const bool may_be_moved = guests_folders.contains(parent_of(path));
@@ -189,7 +193,7 @@ class Staging {
       const auto item = base_.find(path);
       if (item == base_.end() || (item->second.is_folder() && !S_ISDIR(type))) return unlisted;
       present.insert(path);
-      if (S_ISREG(type) && has_other_names(inode)) linked_.insert(path);
+      if (S_ISREG(type) && has_other_names(inode)) linked[path] = inode;
       if (stamp) by_hash_[item->second.hash] = path;
       if (!stamp && !S_ISDIR(type) && !is_cache(volume_, path, inode)) kept_.insert(path);
       return true;
@@ -201,6 +205,14 @@ class Staging {
     };
     spent_ = store_.spent(base_);
     if (std::erase_if(base_, is_displaced) > 0) base_changed_ = true;
+    base_links_ = store_.links_of(errand_.current);
+    if (base_links_.empty()) base_links_ = surely_shipped(std::move(linked));
+  }
+
+  // An earlier Keel recorded no links. The guest has added no name to a folder that still has its stamp.
+  Links surely_shipped(Links linked) {
+    std::erase_if(linked, [this](const auto& link) { return !volume_.stamp(at(link.first).folder); });
+    return in_groups(linked);
   }
 
   void list_next() {
@@ -252,10 +264,10 @@ class Staging {
   }
 
   // Nothing says which files an unlisted disk began with. One that it lacks is surely new only if nothing has
-  // ever left its folder.
+  // left its folder before the disk got a listing.
   void refuse_what_may_be_spent() {
-    if (!knows_no_past_) return;
-    std::map<Inode, bool> suspect;
+    if (!store_.began_unlisted() || errand_.ask == Ask::inventory) return;
+    if (!past_of("")) judge_folders();
     std::vector<std::string> paths;
     for (const auto& [path, given] : given_) {
       if (given->item.is_folder() || is_named_as_cache(path) || at(path).inode != 0 || base_.contains(path) ||
@@ -263,16 +275,33 @@ class Staging {
           std::ranges::count(parcel_.overwrite, given->item.path) > 0)
         continue;
       std::string above = parent_of(path);
-      while (at(above).inode == 0) above = parent_of(above);
-      const auto [folder, is_new] = suspect.try_emplace(at(above).inode);
-      if (is_new) folder->second = may_have_lost_a_file(above);
-      if (folder->second) paths.push_back(path);
+      while (!past_of(above)) above = parent_of(above);
+      if (past_of(above) == Past::unknown) paths.push_back(path);
     }
     if (paths.empty()) return;
     throw Rejection{
         "the root adds " + some_of(paths) +
         ". The VM's disk has no list of its first files, so that may be a batch which the guest has "
         "paid and removed. Leave it out of the root, or name it as one to overwrite"};
+  }
+
+  // Only once, since each switch leaves gaps of its own and fills others.
+  void judge_folders() {
+    const auto judge = [this](const std::string& path, Inode, mode_t type) {
+      if (S_ISDIR(type))
+        spent_.insert(folder_key(path, may_have_lost_a_file(path) ? Past::unknown : Past::whole));
+      return true;
+    };
+    judge("", kRoot, S_IFDIR);
+    walk(volume_, judge);
+  }
+
+  // Nothing for a folder that was not there to be judged.
+  std::optional<Past> past_of(const std::string& folder) const {
+    for (const Past past : {Past::unknown, Past::whole}) {
+      if (spent_.contains(folder_key(folder, past))) return past;
+    }
+    return std::nullopt;
   }
 
   // A file of the guest's own may have filled the gap that another left.
@@ -294,8 +323,7 @@ class Staging {
   // A folder with no stamp and none of the root's files may have taken the place of one that had some.
   bool may_have_lost_a_file(const std::string& path) {
     const Inode folder = at(path).inode;
-    return volume_.is_folder(folder) &&
-           ((!path.empty() && !volume_.stamp(folder) && !base_.contains(path)) || shows_guests_work(folder));
+    return (!path.empty() && !volume_.stamp(folder) && !base_.contains(path)) || shows_guests_work(folder);
   }
 
   // A rename takes a folder's stamp off, but so did each entry that was unpacked into it. Its two times are
@@ -449,6 +477,12 @@ class Staging {
     return slot == 0 || (!item.is_folder() && volume_.stamp(slot) != item.hash);
   }
 
+  // A slot that an earlier release left may be a name of a file that this one has at other paths.
+  bool shares_old_slot(const Item& item) {
+    return S_ISREG(item.mode) && given_.contains(item.path) && given_.at(item.path)->same_as.empty() &&
+           has_new_content(item) && !was_used(item) && has_other_names(store_.in_slot(item));
+  }
+
   // The file of which the item is a hard link, if it is at hand.
   Inode original_of(const Item& item) {
     Item original = item;
@@ -507,13 +541,13 @@ class Staging {
   const Parcel& parcel_;
   Listing base_;  // The current release.
   bool base_changed_ = false;
-  bool knows_no_past_ = false;               // Its listing was made from what the disk had left.
-  std::set<std::string> linked_;             // Its paths whose files have other names.
+  Links base_links_;
   std::map<Inode, uint64_t> claimed_;        // Their stamps, yet to be set.
   std::map<uint64_t, std::string> by_hash_;  // A path at which the current release has each content.
   Listing shipped_;                          // See ReleaseStore::write_shipped.
   std::set<uint64_t> spent_;
   Listing next_;
+  Links next_links_;
   std::map<std::string, const NewItem*> given_;  // By their paths in `next_`.
   std::map<uint64_t, const Content*> contents_;
   std::set<std::string> kept_;

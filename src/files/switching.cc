@@ -144,7 +144,7 @@ void ReleaseStore::exchange_files(const std::string& from, const std::string& to
       set_attributes(*item);
     });
   });
-  relink(to, kept);
+  relink(from, to, kept);
   // What has come into them has changed their times.
   for (const Item& folder : new_folders) {
     if (const Inode inode = place_of(volume_, folder.path).inode; inode != 0)

@@ -142,7 +142,13 @@ Result<std::string> record_first_release(Blocks& disk) try {
   for (const auto& named : found.second)
     volume.change([&] { volume.set_stamp(named.second, listing.at(named.first).hash); });
   const std::string id = id_with_links(listing, hard_links(found.second));
-  ReleaseStore(volume).record_first(id, listing);
+  Links files;
+  for (const auto& [path, inode] : found.second) {
+    if (S_ISREG(listing.at(path).mode)) files[path] = inode;
+  }
+  ReleaseStore store(volume);
+  store.record_first(id, listing);
+  store.write_links(id, in_groups(files));
   return id;
 } catch (const Refusal&) {
   return fail(Errc::too_large, "the root does not fit a disk of {} MiB", disk.count() * kBlockSize / MiB);

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from open_bugs import open_bug
 from test_root_growth import filer_root
 from upgrade.test_old_roots import refusal, upgrade_together
 from upgrade.test_rolling import PLACES, site  # noqa: F401
@@ -27,3 +28,23 @@ def test_a_kernel_that_could_repeat_a_copy_takes_none(site, tmp_path):  # noqa: 
         c.keel("vm", "cp", f"{out}/.", "vm:/data", request="feb")
         taken.append(c.send("vm", "take /data/batch"))
     assert taken == ["1", "0"]
+
+
+@open_bug("a folder that 0.5.0 copied in is copied again under the same request, if its times have changed")
+@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
+def test_a_request_from_before_the_upgrade_names_its_copy(site, tmp_path):  # noqa: F811
+    c, root = site.cluster, filer_root(tmp_path / "root")
+    site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 8, *PLACES)
+    c.wait_until_protected("vm")
+    (out := tmp_path / "out").mkdir()
+    (out / "batch").write_text("pay")
+    copy = ("vm", "cp", f"{out}/.", "vm:/data", "--request", "feb")
+    site.keel(*copy)
+    first = c.send("vm", "take /data/batch")
+    upgrade_together(site)
+    c.wait_until_protected("vm", timeout=120)
+    c.keel("host", "raise-level")
+    c.keel("vm", "restart", "vm", program="/filer")
+    os.utime(out / "batch", (1, 1))
+    c.keel(*copy)
+    assert [first, c.send("vm", "take /data/batch")] == ["1", "0"]

@@ -1,0 +1,15 @@
+# A root parted the guest's hard link
+
+**Found by** a tester (a model), with `a-rollout-parts-the-guests-own-hard-link`.
+
+**How it showed.** The guest linked two equal files of its root. A root that changed another file parted them, so later rows missed the book. A linked file also lost the mode that the guest had given it.
+
+**Cause.** [An earlier fix](a-new-root-kept-the-old-hard-links.md) took every link on the disk for the last root's.
+
+**Fix.** Each release records the links that its roots had, from the first on. A switch mends only the paths at which the two records differ, and sets attributes only where the roots' differ.
+
+**Cost.** 0.5.0 recorded no links. One counts as its root's only if the folder has gained and lost no entry. Any other stays, even if a new root has two files there.
+
+**Wrong guesses.** Filling a shared slot anew would lose the previous release's file in a crash. It is replaced by a whole copy in one step.
+
+**Tests.** `Release.TheGuestsOwnHardLinksAndModesStay`, `Release.ALinkOfTheReleaseBeforeLastDoesNotReturn`, and for the cost `Release.AnEarlierKeelsHardLinksArePartedWhereTheGuestCannotHaveMadeThem`.
