@@ -177,6 +177,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The last check of 0.5.0](testing/the-last-check-of-0.5.0.md)
 - [Six seeds of the simulator](testing/six-seeds.md)
 - [Tests and cases that 0.5.0 replaced](testing/tests-replaced-in-0.5.0.md)
+- [Tests that 0.6.0 replaced](testing/tests-replaced-in-0.6.0.md)
 - [Tests that had become weaker](testing/tests-that-had-become-weaker.md)
 - [The check of calls and the gateway](testing/the-check-of-calls-and-the-gateway.md)
 - [The check of the new mechanisms](testing/the-check-of-the-new-mechanisms.md)

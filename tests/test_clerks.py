@@ -161,7 +161,7 @@ def run_lap(c, clerks, dice, pool):
             each.result()
 
 
-def test_every_swap_is_booked_or_owed_and_no_restart_is_refused(cluster, tmp_path, pytestconfig):
+def test_every_swap_is_booked_or_owed_through_restarts_and_faults(cluster, tmp_path, pytestconfig):
     c = cluster
     dice = random.Random(pytestconfig.getoption("fault_seed"))
     c.bank("behave", reply_ms=[20, 250])

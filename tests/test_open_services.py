@@ -67,7 +67,6 @@ def test_a_restored_caller_books_nothing_at_a_replaced_callee(start_cluster, pro
     assert late.verdict != (200,) or "late" in pair.runs()
 
 
-@open_bug("a bank that takes over 0.4 s lifts the concurrency of a service with two outlets", race=True)
 def test_a_slow_bank_does_not_lift_a_services_concurrency(c, receiver, program):  # noqa: F811
     relay = Relay(c, program, "--outlet", "plain", "--outlet", "keyed", receiver=receiver)
     c.keel("vm", "set", relay.name, concurrency=4)

@@ -15,3 +15,16 @@ Two rules changed. A restart no longer holds swaps back to make a service idle, 
 | `TwoOutlets.SwapsLeftAtAnOutletThatTheNewProgramLacksAreStillMade` | The same | The same |
 | `test_an_old_kernels_silence_is_not_taken_for_nothing_owed` | A forced restart at level 6 is held | It is refused, and held at the next level |
 | Two `Written` tests of the kernel | They waited for a writer that must wait to count as blocked | They wait for the guest to sleep |
+
+## What their second readers said
+Testers (models) who had not written the changes read the edits of existing tests. They found most as strict as before, or stricter. These are not:
+
+| Test | What it lost | Why |
+|---|---|---|
+| tests/test_clerks.py | Its restarts under faults are forced, and it acknowledges what they leave. It does not assert that a graceful clerk is owed nothing | A clerk with timers has no idle moment |
+| tests/test_stopped_restarts.py, and the first two rows above | No plain restart succeeds there | The same |
+| The simulator's operator, and `TwoOutlets` | They acknowledge or reconcile, so a needless hold passes if anything is owed | Swaps at a dropped outlet now hold the next program |
+| `test_the_last_release_is_upgraded_one_host_at_a_time_under_load` | It acknowledges one entry before going back, and does not assert the hold | The old release does not reconcile |
+| `Lives.TwoSuspectsNeedConsentToPassALongerLogThatDamageHasTaken` | It expected the VM to resume, and now expects a pause and a recovery that loses nothing | That state looks like a real loss |
+| `Release.WhateverTheGuestDoesItsDataStaysAndGoingBackWorks` | It accepts a refusal on a disk with no listing | A root could bring a paid batch back |
+| `/remap` in tests/guests/hasty.c | It no longer runs out of memory inside a system call | `mremap` now refuses |
