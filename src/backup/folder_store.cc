@@ -113,18 +113,22 @@ class FolderStore final : public ObjectStore {
  private:
   // A share that is unmounted leaves a bare folder, which would pass for an emptied store.
   Result<> check_root() {
-    struct statx facts {};
-    if (statx(AT_FDCWD, root_.c_str(), 0, 0, &facts) != 0) return cannot("read", root_);
-    if ((facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
-      was_mounted_ = true;
-    } else if (was_mounted_) {
-      return fail(Errc::io, "{} is no longer mounted", root_.string());
+    fs::path folder = root_;
+    for (int levels = 0; levels <= levels_below_mount_; ++levels, folder /= "..") {
+      struct statx facts {};
+      if (statx(AT_FDCWD, folder.c_str(), 0, 0, &facts) != 0) return cannot("read", folder);
+      if ((facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) continue;
+      levels_below_mount_ = levels;
+      return {};
     }
-    return {};
+    if (levels_below_mount_ == kNoMountSeen) return {};  // As in a chroot.
+    return fail(Errc::io, "{} is no longer mounted", root_.string());
   }
 
+  static constexpr int kNoMountSeen = 32;
+
   const fs::path root_;
-  std::atomic<bool> was_mounted_ = false;
+  std::atomic<int> levels_below_mount_ = kNoMountSeen;  // The fewest so far.
 };
 
 }  // namespace

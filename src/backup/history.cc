@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "backup/world.h"
 #include "protocol/wire/reasons.h"
 #include "storage/try.h"
 
@@ -52,17 +53,31 @@ std::optional<int64_t> History::deleted_ms() const {
   }
   Generation last;
   for (const StoredObject& object : objects_) last = std::max(last, object.position.generation);
-  std::vector<int64_t> times;
-  bool has_stopped = false;
+  std::map<Generation, std::vector<int64_t>> deletions;
   for (const Mark& mark : marks_) {
-    if (mark.kind != Mark::Kind::ended || mark.generation < last) continue;
-    times.push_back(mark.time_ms);
-    // One more object may have been on its way.
-    has_stopped = has_stopped || objects_.empty() || objects_.front().number <= mark.highest + 1;
+    if (mark.kind == Mark::Kind::ended && mark.generation >= last && !has_run_after(mark))
+      deletions[mark.generation].push_back(mark.time_ms);
   }
-  // Each host writes its own, and one may have had a wrong clock or heard late.
-  std::ranges::sort(times);
-  return has_stopped ? std::optional(times[times.size() / 2]) : std::nullopt;
+  // Deleting a held copy marks its original again, so the first deletion counts.
+  std::optional<int64_t> first;
+  for (auto& [generation, times] : deletions) {
+    // Each host writes its own. One may have had a slow clock, and any number may have heard late.
+    std::ranges::sort(times);
+    first = std::min(times[times.size() > 1 ? 1 : 0], first.value_or(kEndOfTime));
+  }
+  return first;
+}
+
+// One more object may have been on its way. A sender that is cut off may add any number to that, but has no
+// new checkpoints for them.
+bool History::has_run_after(const Mark& mark) const {
+  Position before;
+  Position after;
+  for (const StoredObject& object : objects_) {
+    Position& last = object.number <= mark.highest + 1 ? before : after;
+    if (is_later(object.position, last)) last = object.position;
+  }
+  return is_later(after, before);
 }
 
 // A mark of 0.5.0 names no generation, but that release's rebuild shows as a leap in them.

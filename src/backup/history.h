@@ -59,6 +59,7 @@ class History {
   std::optional<StoredObject> latest_with(const std::function<bool(const StoredObject&)>& fits) const;
   // The lowest number of an object that is dated after `time_ms`, and was stored before `object`.
   std::optional<uint64_t> first_dated_after(int64_t time_ms, const StoredObject& object) const;
+  bool has_run_after(const Mark& mark) const;
   bool was_rebuilt_after(int64_t time_ms) const;
   const StoredObject* parent_of(const StoredObject& object) const;
 

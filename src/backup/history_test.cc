@@ -75,6 +75,15 @@ TEST_F(Listings, ShowADeletionOnlyUntilTheVmComesBack) {
   EXPECT_FALSE(deleted_ms());
 }
 
+TEST_F(Listings, KeepTheTimeOfADeletionThatIsMarkedAgain) {
+  add({}, 1, 100);
+  mark({Mark::Kind::ended, 200, {1}, 1});
+  for (const int64_t time : {500, 501, 502}) mark({Mark::Kind::ended, time, {2}, 1});
+  EXPECT_EQ(deleted_ms(), 200);
+  for (const int64_t time : {201, 700, 701, 702}) mark({Mark::Kind::ended, time, {1}, 1});
+  EXPECT_EQ(deleted_ms(), 201);
+}
+
 TEST_F(Listings, ShowAReturnAfterAMarkThatHasNoGeneration) {
   const ObjectName late = add(add({}, 1, 100), 2, 201);
   mark({Mark::Kind::deleted, 200});

@@ -8,7 +8,7 @@ constexpr Duration kReportLasts = 5 * Overseer::kRound / 2;
 constexpr Duration kPatience = 3 * Overseer::kRound / 2;
 constexpr Duration kPatienceForBase = 7 * Overseer::kRound / 2;
 // A host whose clock is further ahead of the others' sends only if no other can.
-constexpr int64_t kMostAheadMs = 10'000;
+constexpr int64_t kMostAheadMs = 250;
 
 bool is_stuck(const BackupReport& report) { return !report.trouble.empty() && !report.passing; }
 
@@ -21,6 +21,10 @@ ReplicaState state_of(const VmStatus& status, const HostId& host) {
 
 bool Overseer::Vm::can_go_on(const HostId& host) const {
   return order.head.number != 0 && heard.at(host).report.knows_after <= order.head.position.number;
+}
+
+void Overseer::Vm::agree_on(int64_t time_ms, Time now) {
+  if (time_ms != 0) agreed_offset_ms = time_ms - now.time_since_epoch() / 1ms;
 }
 
 void Overseer::see(const Look& look) {
@@ -41,6 +45,7 @@ void Overseer::on(const BackupOrders& orders) {
     const auto vm = vms_.find(order.vm);
     if (vm == vms_.end() || order.generation < vm->second.order.generation) continue;
     vm->second.order = order;
+    vm->second.agree_on(order.time_ms, world_.now());
     Lag& lag = vm->second.lag;
     if (order.lag > lag.behind(order.head, world_.now())) lag.learn(order.head, world_.now() - order.lag);
     vm->second.sender_fit_at = world_.now() + kRound;  // Its reports take that long to find a new holder.
@@ -87,11 +92,14 @@ void Overseer::replace_base(VmId vm, uint64_t wish) {
   order.stale_base = order.head.base;
 }
 
-int64_t Overseer::agreed_time_ms(const Vm& vm) const {
-  std::vector<int64_t> clocks{time_ms_ + (world_.now() - *looked_at_) / 1ms};
+int64_t Overseer::agreed_time_ms(const Vm& vm, Time now) const {
+  std::vector<int64_t> clocks{time_ms_ + (now - *looked_at_) / 1ms};
   for (const auto& [host, heard] : vm.heard) {
-    if (host != world_.self && heard.report.time_ms != 0) clocks.push_back(heard.clock_ms(world_.now()));
+    if (host != world_.self && heard.report.time_ms != 0) clocks.push_back(heard.clock_ms(now));
   }
+  // Two clocks cannot tell which of them is wrong, so what was last agreed has the casting vote.
+  if (clocks.size() % 2 == 0 && vm.agreed_offset_ms)
+    clocks.push_back(*vm.agreed_offset_ms + now.time_since_epoch() / 1ms);
   std::ranges::sort(clocks);
   return clocks.size() < 2 ? 0 : clocks[(clocks.size() - 1) / 2];
 }
@@ -104,7 +112,7 @@ void Overseer::choose_sender(Vm& vm, const VmStatus& status) const {
     if (host != world_.self && state_of(status, host) == ReplicaState::current && !is_stuck(heard.report))
       fit.push_back(host);
   }
-  const auto is_ahead = [&, agreed_ms = agreed_time_ms(vm)](const HostId& host) {
+  const auto is_ahead = [&, agreed_ms = agreed_time_ms(vm, now)](const HostId& host) {
     return agreed_ms != 0 && vm.heard.at(host).clock_ms(now) > agreed_ms + kMostAheadMs;
   };
   if (!std::ranges::all_of(fit, is_ahead)) std::erase_if(fit, is_ahead);
@@ -166,7 +174,9 @@ Overseer::Round Overseer::oversee(const std::vector<VmStatus>& held) {
     vm.order.vm = status.id;
     vm.order.generation = status.generation;
     vm.order.revision = vm.revision;
-    vm.order.time_ms = agreed_time_ms(vm);
+    const Time now = world_.now();
+    vm.order.time_ms = agreed_time_ms(vm, now);
+    vm.agree_on(vm.order.time_ms, now);
     vm.order.lag = vm.lag.behind(vm.order.head, world_.now());
     for (const FollowerStatus& follower : status.replicas)
       round.orders[follower.host].orders.push_back(vm.order);

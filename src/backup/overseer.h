@@ -53,13 +53,15 @@ class Overseer {
     std::optional<Time> first_offered_at;  // When any host was first fit to send.
     Time sender_fit_at = kLongAgo;
     std::map<HostId, Heard> heard;
+    std::optional<int64_t> agreed_offset_ms;  // The time in the last order, less this host's monotonic time.
 
+    void agree_on(int64_t time_ms, Time now);
     bool can_go_on(const HostId& host) const;  // With no new base.
   };
 
   void choose_sender(Vm& vm, const VmStatus& status) const;
   void check_store(Vm& vm, const std::string& object);
-  int64_t agreed_time_ms(const Vm& vm) const;
+  int64_t agreed_time_ms(const Vm& vm, Time now) const;
   BackupStatus status_of(Vm& vm) const;
 
   const World& world_;

@@ -182,6 +182,15 @@ TEST(Sending, MeetsAWishOnlyWithABaseThatBeganAfterIt) {
   }
 }
 
+TEST(Sending, IsNotLeftToAHostWhoseClockIsALittleFast) {
+  Fleet fleet;
+  fleet.run(30s, true);
+  const size_t fast = fleet.sender();
+  fleet.skew_clock(fast, 1s);
+  fleet.run(30s, true);
+  EXPECT_NE(fleet.sender(), fast);
+}
+
 TEST(Sending, ShowsItsLagAndDatesItsObjectsWhicheverClockIsWrong) {
   for (const Duration skew : {Duration(-1h), Duration(1h)}) {
     for (size_t host = 0; host < 3; ++host) {

@@ -234,10 +234,13 @@ Result<std::vector<Backup>> Archive::choose_current(const std::set<backup::VmFol
   KEEL_TRY(all);
   std::map<std::string, std::vector<Backup>> by_names;
   for (Backup& backup : *all) by_names[backup.vm.name].push_back(std::move(backup));
+  const auto is_passed_over = [&](const Backup& backup) {
+    const bool may_be_meant = options_.time || (options_.checkpoint && (backup.instant || backup.error));
+    return last_resort.contains(backup.vm) && !may_be_meant;
+  };
   std::vector<Backup> current;
   for (auto& [name, namesakes] : by_names) {
-    if (namesakes.size() > 1 && !options_.time)
-      std::erase_if(namesakes, [&](const Backup& backup) { return last_resort.contains(backup.vm); });
+    if (namesakes.size() > 1) std::erase_if(namesakes, is_passed_over);
     current.push_back(choose_bearer(namesakes));
   }
   std::vector<std::string> deleted;

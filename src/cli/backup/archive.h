@@ -57,7 +57,7 @@ class Archive {
   // Every VM that the options match, of whatever age.
   Result<std::vector<Backup>> choose_all();
   // For each name, the VM that had it at the options' time. Each has an instant or an error. A VM in
-  // `last_resort` is taken only if its name has no other, or if a time was given.
+  // `last_resort` is taken only if its name has no other, or for a given time, or a checkpoint that it has.
   Result<std::vector<Backup>> choose_current(const std::set<backup::VmFolder>& last_resort = {});
 
   // The rest are for any thread.
