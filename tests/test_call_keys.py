@@ -7,6 +7,7 @@ import pytest
 import test_http_outlets as outlets
 from harness import wait_for
 from https_receiver import BREAK, Gate, reconfigure, response
+from open_bugs import open_bug
 from test_http_outlets import Relay
 from test_owed_swaps import acknowledge, owed
 from test_restart import keel
@@ -97,3 +98,44 @@ def test_the_owed_list_follows_a_call_that_is_repeated_or_resolved(c, relay):
         wait_for(lambda: keel(c, "vm", "calls", relay.name, "--resolve", call["id"], "--as", finding
                               ).returncode == 0, "the call to be resolved")
     assert outcomes(c, relay) == ["made", "answered", "made", "refused"]
+
+
+def test_an_unread_refusal_waits_through_retries_that_leave_too(relay):
+    place = relay.place(response(402))
+    for _ in range(3):
+        relay.call_and_leave(place, key="k")
+        relay.await_answers()
+    assert (relay.call(place, key="k").status, len(place.arrivals)) == (402, 1)
+
+
+def test_a_signers_account_counts_but_not_its_signature_or_a_balancers_cookie(c, receiver, program):
+    reconfigure(c, receiver.table("unsigned").split("headers =")[0])
+    relay = Relay(c, program, "--outlet", "unsigned", receiver=receiver)
+    place = relay.place(outlet="unsigned")
+    got = [relay.call(place, headers={"Idempotency-Key": "k", "Cookie": f"session={session}; AWSALB={n}",
+                                      "Authorization": f'Signature keyId="{who}",signature="{n}"'}).status
+           for n, (who, session) in enumerate([("a", 1), ("a", 1), ("b", 1), ("a", 2)])]
+    assert (got, len(place.arrivals)) == ([201, 201, 422, 422], 1)
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_a_dropped_response_is_fetched_only_under_its_first_header(c, receiver, program):
+    reconfigure(c, receiver.table("renamed", 'idempotency_header = "X-First-Name"\nkey_lifetime_s = 86400'))
+    relay = Relay(c, program, "--outlet", "renamed", receiver=receiver)
+    found = relay.place(response(302), response(302), outlet="renamed")
+    large = [relay.place(response(201, b"x" * outlets.MIB), outlet="renamed") for _ in range(7)]
+    assert relay.call(found, key="found").status == 302
+    assert [relay.call(place, key=f"k{n}").status for n, place in enumerate(large)] == [201] * 7
+    assert (relay.call(found, key="found").status, len(found.arrivals)) == (302, 2)
+    for config in c.directory.glob("servers/*/keeld.toml"):
+        config.write_text(config.read_text().replace("X-First-Name", "X-Second-Name"))
+    reconfigure(c)
+    assert (relay.call(large[0], key="k0").verdict, len(large[0].arrivals)) == ((409, "already-made"), 1)
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+@open_bug("a retry of a request that the receiver had redirected with 307 or 308 gets 422")
+def test_a_retry_of_a_redirected_call_is_not_refused(relay):
+    old, new = relay.place(response(308)), relay.place()
+    assert [relay.call(place, key="k").status for place in (old, new)] == [308, 201]
+    assert relay.call(old, key="k").status in (201, 308)

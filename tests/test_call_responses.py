@@ -9,6 +9,7 @@ import test_http_outlets as outlets
 import test_vm_outlets as vm_outlets
 from harness import wait_for
 from https_receiver import Cut, Receiver, make_certificate, reconfigure, response
+from open_bugs import open_bug
 from test_http_outlets import MIB, Relay
 from test_restart import REFUSED, keel
 
@@ -38,6 +39,7 @@ def test_a_redirect_leads_back_through_the_outlet_or_names_its_service(relay, re
     for inside in ("/v1/receipts/1?a=b", origin + "/v1/receipts/1?a=b", "receipts/1?a=b"):
         assert location(inside).startswith("http://127.0.0.1:")
         assert location(inside).endswith("/swaps/plain/receipts/1?a=b")
+    assert location("/v1/receipts?filter[id]=1").endswith("/swaps/plain/receipts?filter%5Bid%5D=1")
     for outside in ("/v10/receipts", "/swaps/keyed/x"):
         assert location(outside) == origin + outside
     assert location("https://bank.example/v1/approve") == "https://bank.example/v1/approve"
@@ -46,7 +48,7 @@ def test_a_redirect_leads_back_through_the_outlet_or_names_its_service(relay, re
 def test_no_part_of_a_configured_header_reaches_the_program(c, receiver, program):
     table = receiver.table("quoting").split("headers =")[0]
     reconfigure(c, table + """headers.Authorization = 'Token token="secret-one", account="secret-two"'
-                              headers.X-Api-Key = "secret-three=="
+                              headers.X-Api-Key = "secret-three== acct7"
                               headers.Accept = "application/json"
                               headers.X-Tenant = { public = "harbourline" }\n""")
 
@@ -115,3 +117,30 @@ def test_a_call_waits_while_its_certificate_is_revoked(c, program, tmp_path):
             strict.tls.verify_flags &= ~ssl.VERIFY_CRL_CHECK_LEAF
         assert waiting.result().status == 201
         keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_another_vms_redirect_leads_back_through_its_outlet(pair):
+    got = pair.call("/?raw=" + response(303, b"", "Location: /receipts/1").hex())
+    assert got.headers["Location"][0].endswith(f"/swaps/{pair.outlet}/receipts/1")
+
+
+def test_a_copys_call_counts_as_sent_once_its_callee_has_forgotten_it(c, pair, tmp_path):
+    pair.call_and_leave("held")
+    c.keel("vm", "export", pair.caller.name, tmp_path / "export")
+    [request] = c.keel("vm", "requests", pair.callee.name)["requests"]
+    pair.callee.ask(path="/release?tag=held")
+    assert pair.fetch("held").status == 200
+    c.keel("vm", "delete", pair.caller.name, accept_loss=True)
+    wait_for(lambda: keel(c, "vm", "forget", pair.callee.name, request["client"]).returncode == 0, "forget")
+    pair.caller.name += "-copy"
+    keel(c, "vm", "import", pair.caller.name, tmp_path / "export")
+    assert "no longer knows" in resolve_as_not_sent(c, pair.caller.name).stderr
+
+
+@open_bug("not-sent is accepted for a call that an operator has abandoned, while its callee still handles it")
+def test_an_abandoned_call_that_still_runs_was_sent(c, pair):
+    pair.call_and_leave("held")
+    [request] = c.keel("vm", "requests", pair.callee.name)["requests"]
+    c.keel("vm", "abandon", pair.callee.name, "--client", request["client"])
+    wait_for(lambda: pair.caller.calls()[0]["state"] == "in_doubt", "the doubt")
+    assert resolve_as_not_sent(c, pair.caller.name).returncode == REFUSED

@@ -29,14 +29,15 @@ bool only_describes(const CallField& field) {
 
 // A service may quote any part of a value such as `Token token="abc", account="def"`. The scheme and the
 // parameters' names are no secrets.
-void add_credentials(const std::string& value, std::vector<std::string>& to) {
+void add_credentials(const CallField& field, std::vector<std::string>& to) {
+  const std::string& value = field.value;
   const auto add = [&](std::string_view part) {
     if (part.size() >= kShortestCredential && std::ranges::count(to, part) == 0) to.emplace_back(part);
   };
   add(value);
   std::string_view rest = value;
   if (const size_t space = rest.find(' ');
-      space != std::string_view::npos && space < rest.find_first_of("=,;:\""))
+      field.is("Authorization") && space != std::string_view::npos && space < rest.find_first_of("=,;:\""))
     rest.remove_prefix(space + 1);
   add(rest);
   while (!rest.empty()) {
@@ -50,6 +51,25 @@ void add_credentials(const std::string& value, std::vector<std::string>& to) {
     if (!is_name) add(word);
     rest.remove_prefix(std::min<size_t>(1, rest.size()));
   }
+}
+
+// Clients take URLs with brackets, spaces and the like, which RFC 3986 allows only when they are escaped.
+std::string strictly(std::string_view url) {
+  const size_t slashes = url.find("//");
+  const bool has_host = slashes != std::string_view::npos && slashes == url.find_first_of("/?#");
+  std::string strict(url.substr(0, has_host ? url.find_first_of("/?#", slashes + 2) : 0));
+  for (size_t at = strict.size(); at < url.size(); ++at) {
+    const auto byte = static_cast<uint8_t>(url[at]);
+    const auto is_hex = [&](size_t place) {
+      return place < url.size() && std::isxdigit(static_cast<uint8_t>(url[place])) != 0;
+    };
+    const bool is_allowed =
+        byte == '%' ? is_hex(at + 1) && is_hex(at + 2)
+                    : byte > ' ' && byte < 0x7f &&
+                          std::string_view("\"<>[\\]^`{|}").find(url[at]) == std::string_view::npos;
+    strict += is_allowed ? std::string(1, url[at]) : fmt::format("%{:02X}", byte);
+  }
+  return strict;
 }
 
 uint16_t port_of(const boost::urls::url& url) { return url.has_port() ? url.port_number() : 443; }
@@ -69,7 +89,7 @@ Result<HttpsService> HttpsService::load(const HttpOutletConfig& config) {
       return fail(Errc::invalid, "{} must have the value of {}, on one line", file->native(), name);
     service.fields.push_back(field);
     service.config.terms.varying_headers.push_back(name);  // The program's own is never sent.
-    if (file || (!is_public && !only_describes(field))) add_credentials(field.value, service.credentials);
+    if (file || (!is_public && !only_describes(field))) add_credentials(field, service.credentials);
   }
   // Nobody could find a credential in a compressed response.
   if (!service.credentials.empty()) {
@@ -102,9 +122,10 @@ void HttpsService::lead_back(std::string& response, const std::string& target) c
   if (name.empty()) return;
   const size_t begin = name.end() - head.begin();
   const size_t size = response.find("\r\n", begin) - begin;
-  const auto location = urls::parse_uri_reference(head.substr(begin, size));
-  const std::string asked =
-      fmt::format("https://{}{}{}", config.authority, config.path, target.substr(0, target.find('?')));
+  const std::string given = strictly(head.substr(begin, size));
+  const auto location = urls::parse_uri_reference(given);
+  const std::string asked = fmt::format("https://{}{}{}", config.authority, config.path,
+                                        strictly(target.substr(0, target.find('?'))));
   const auto base = urls::parse_uri(asked);
   urls::url whole;
   if (!location || !base || !urls::resolve(*base, *location, whole)) return;

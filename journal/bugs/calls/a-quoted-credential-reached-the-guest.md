@@ -11,3 +11,5 @@ Found by a tester (a model), with `a-gzipped-response-gives-the-guest-the-creden
 **Cost.** Responses are not compressed. An account's name in a configured header is hidden too, unless the header is declared `public`.
 
 **Tests.** `test_no_part_of_a_configured_header_reaches_the_program`.
+
+**What the first fix missed.** A second tester (a model) found this. Any header's first word was taken for a scheme. Now only that of `Authorization` is.

@@ -15,3 +15,6 @@ A copy asks the callee, and refuses if that has the call, has answered it, or co
 **What is left.** A host whose daemon has died cannot report. There the operator's question to the receiver is the only proof.
 
 **Tests.** `CallOutcomes.APrimaryThatIsCutOffReportsWhatItsGuestHadTaken`, `test_a_call_that_another_vm_has_answered_was_sent` and `test_a_copy_asks_the_callee_about_its_originals_call`.
+
+**What the first fix missed.** A second tester (a model) found this. A callee that had forgotten a call counted as never having run it. See `test_a_copys_call_counts_as_sent_once_its_callee_has_forgotten_it`.
+Still open: `not-sent` is accepted after `vm abandon`, while the callee's program may still handle the call. See `test_an_abandoned_call_that_still_runs_was_sent`.

@@ -105,8 +105,14 @@ bool CallBook::has_room(const std::string& outlet, size_t outlets) const {
   return total.calls < kUnansweredCalls && total.bytes < kUnansweredBytes;
 }
 
+// Those of settled calls would give way.
 bool CallBook::has_room_for_response(size_t size) const {
-  return index_.response_bytes + size <= limits::kRememberedCallBytes;
+  size_t bytes = index_.response_bytes + size;
+  for (const auto& [settled, id] : index_.remembered_with_response) {
+    if (bytes <= limits::kRememberedCallBytes) break;
+    bytes -= response(id).size();
+  }
+  return bytes <= limits::kRememberedCallBytes;
 }
 
 void CallBook::count(const Call& call, bool present) {
@@ -179,9 +185,10 @@ void CallBook::trim(const std::optional<Overflow>& overflow) {
       erase(oldest.id);
     }
   }
-  while (!has_room_for_response(0) && !index_.remembered_with_response.empty())
+  const auto is_full = [this] { return index_.response_bytes > limits::kRememberedCallBytes; };
+  while (is_full() && !index_.remembered_with_response.empty())
     put(*find(index_.remembered_with_response.begin()->second), std::nullopt, "");
-  while (!has_room_for_response(0) && !index_.owed_with_response.empty()) {
+  while (is_full() && !index_.owed_with_response.empty()) {
     Call call = *find(*index_.owed_with_response.begin());
     if (overflow && overflow->keep_response(call.id, response(call.id))) {
       call.paged_bytes = static_cast<uint32_t>(response(call.id).size());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "base/hash.h"
 
@@ -21,11 +23,33 @@ constexpr auto kVaryingWords = std::to_array<std::string_view>(
      "-interaction-id-", "-invocation-id-", "-retry-",     "-retries-",     "-attempt-",
      "-attempts-",       "-timeout-",       "-telemetry-", "-user-agent-"});
 
-// A plain token may name an account. One that signs the request is new with each date.
-bool is_signed_authorization(const CallField& field) {
-  if (!field.is("Authorization")) return false;
-  const std::string value = boost::to_lower_copy(field.value);
-  return value.find("signature=") != std::string::npos || value.find("nonce=") != std::string::npos;
+// Of a signed Authorization, whose other parameters name the account.
+constexpr auto kVaryingParameters = std::to_array<std::string_view>(
+    {"signature", "nonce", "cnonce", "nc", "response", "timestamp", "ts", "mac", "created", "expires",
+     "oauth_signature", "oauth_nonce", "oauth_timestamp"});
+// How the names of load balancers' cookies begin. Any other may name a session, and so an account.
+constexpr auto kBalancersCookies = std::to_array<std::string_view>(
+    {"awsalb", "awselb", "gclb", "gcilb", "arraffinity", "applicationgatewayaffinity", "bigipserver", "__cf",
+     "_cfuvid", "serverid", "ingresscookie", "incap_ses", "nsc_"});
+
+// Without the parts that are new with each try.
+std::string lasting_value(const CallField& field) {
+  const bool is_cookie = field.is("Cookie");
+  if (!is_cookie && !field.is("Authorization")) return field.value;
+  std::vector<std::string> parts;
+  boost::split(parts, field.value, boost::is_any_of(is_cookie ? "; " : ", "));
+  std::string lasting;
+  for (const std::string& part : parts) {
+    const std::string name = boost::to_lower_copy(part.substr(0, part.find('=')));
+    const bool varies =
+        is_cookie ? std::ranges::any_of(kBalancersCookies,
+                                        [&](std::string_view start) { return name.starts_with(start); })
+                  : std::ranges::count(kVaryingParameters, name) > 0;
+    // After the key's id, a credential of AWS's form has the date.
+    if (!varies && !part.empty())
+      lasting += (name == "credential" ? part.substr(0, part.find('/')) : part) + ' ';
+  }
+  return lasting;
 }
 
 bool is_compared(const CallField& field, const CallTerms& terms) {
@@ -34,11 +58,11 @@ bool is_compared(const CallField& field, const CallTerms& terms) {
   const auto is_in_it = [&](std::string_view word) { return words.find(word) != std::string::npos; };
   return !is_it(terms.key_header) && std::ranges::none_of(terms.varying_headers, is_it) &&
          std::ranges::none_of(kVaryingNames, is_it) && std::ranges::none_of(kVaryingWords, is_in_it) &&
-         !is_signed_authorization(field);
+         !(field.is("Cookie") && lasting_value(field).empty());
 }
 
 uint32_t hash_of(const CallField& field) {
-  return static_cast<uint32_t>(hash64(field.value, hash64(boost::to_lower_copy(field.name))));
+  return static_cast<uint32_t>(hash64(lasting_value(field), hash64(boost::to_lower_copy(field.name))));
 }
 
 }  // namespace

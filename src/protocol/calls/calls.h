@@ -162,6 +162,7 @@ class Calls {
   bool may_have_arrived(const Call& call) const;
   bool may_claim(const Call& call) const;
   bool has_connection(const Call& call) const;
+  uint32_t series_of(const Call& call) const;
   Time resend_deadline(const Call& call) const;
   void set_clock();
   void begin(const Call& call);

@@ -36,8 +36,10 @@ std::string Calls::difference_from(const Call& first, const Call& call, const Ca
 void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCall news) {
   const std::string difference = difference_from(first, call, request);
   const bool is_over = first.stage == CallStage::answered && first.callers.empty();
-  // A client may close its connection after the status, so a refusal is given to one retry at most.
-  const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || first.replayed);
+  // A client that is told to try again may close after the status. So only one retry gets such a refusal.
+  const bool has_sufficed =
+      first.replayed && (first.status == 408 || first.status == 429 || first.status >= 500);
+  const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || has_sufficed);
   if (!difference.empty()) {
     const bool is_free = was_refused ? !debts_.is_listed(first.debt, true)
                                      : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
@@ -64,7 +66,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
 // A service with keys gives a resend the response that Keel has dropped, while it surely knows the key.
 bool Calls::fetch(Call& call, const Call& first) const {
   if (call.key_header.empty() || first.status == 0 || !clock_.is_set() ||
-      first.clock_series != clock_.series())
+      first.clock_series != series_of(call))
     return false;
   Call resend = call;
   resend.effect = Effect::ran;

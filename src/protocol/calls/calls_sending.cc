@@ -1,4 +1,5 @@
 // When an open call is sent, and by which holder.
+#include "base/hash.h"
 #include "protocol/calls/calls.h"
 
 namespace keel {
@@ -35,6 +36,12 @@ bool Calls::may_claim(const Call& call) const {
 bool Calls::has_connection(const Call& call) const {
   const auto route = routes_.find(call.outlet);
   return route != routes_.end() && context_.now() - route->second.reached_at < kConnectionLasts;
+}
+
+// A key's first time says nothing under another header or lifetime, as it says nothing by another clock.
+uint32_t Calls::series_of(const Call& call) const {
+  const std::string terms = fmt::format("{} {}", call.key_header, call.key_lifetime.count());
+  return static_cast<uint32_t>(hash64(terms, clock_.series())) | 1;
 }
 
 Time Calls::resend_deadline(const Call& call) const {
@@ -128,7 +135,7 @@ void Calls::claim(Call& call) {
   call.maybe_sent = may_have_arrived(call);
   if (!call.maybe_sent && !call.key_header.empty()) {
     call.first_allowed = clock_.stamp();
-    call.clock_series = clock_.series();
+    call.clock_series = series_of(call);
   }
   // One answer of a host shows that all its generations have ceased to send.
   std::erase_if(call.senders, [this](const CallSender& sender) { return sender.host == context_.self(); });
@@ -251,6 +258,7 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
 std::optional<Effect> Calls::effect_of(const Call& call, uint32_t status) const {
   // A VM's inbox gives each attempt the first one's reply, which is its program's own.
   if (!call.has_effect || call.is_to_vm()) return is_refusal(status) ? Effect::none : Effect::ran;
+  if (call.effect == Effect::ran && status == call.status) return Effect::ran;
   const CallTerms& terms = terms_of(call.outlet);
   // The service may have applied an earlier attempt, and have turned this one away before it looked at the
   // key.

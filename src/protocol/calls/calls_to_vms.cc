@@ -2,11 +2,30 @@
 //
 // Only one VM's inbox can know a repeat. So a call is bound to its callee's id in the checkpoint that names
 // its sender, and passes to a later VM of that name only if no attempt can have arrived.
+#include <boost/algorithm/string/find.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "protocol/calls/calls.h"
 #include "protocol/calls/service_reply.h"
+#include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
+namespace {
+
+// The callee's program knows itself by its VM's name, and the caller's knows it by the outlet's URL.
+void lead_back(std::string& head, const Call& call) {
+  const auto name = boost::ifind_first(head, "\r\nLocation: ");
+  if (name.empty()) return;
+  const size_t begin = name.end() - head.begin();
+  const std::string_view location = std::string_view(head).substr(begin);
+  const std::string origin = "http://" + call.callee;
+  const bool is_path = location.starts_with('/') && !location.starts_with("//");
+  if (is_path || boost::istarts_with(location, origin + '/'))
+    head.replace(begin, is_path ? 0 : origin.size(), http_guest::outlet_url() + '/' + call.outlet);
+}
+
+}  // namespace
 
 // This host's record may be of a VM that was deleted long ago, and a call to that one would end in doubt.
 bool Calls::bind(Call& call) const {
@@ -76,6 +95,7 @@ void Calls::on_reply(const Call& call, ServiceReply reply) {
   note_callee(call.outlet, call.callee_id);
   switch (reply.kind) {
     case ServiceReply::Kind::response:
+      if (reply.status / 100 == 3) lead_back(reply.head, call);
       return on_attempt(call.id, {.delivery = Delivery::answered,
                                   .status = static_cast<uint32_t>(reply.status),
                                   .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)});

@@ -17,7 +17,7 @@ struct CalleesWord {
   CallAtCallee call = CallAtCallee::untold;
 };
 KEEL_VALUES(CallAtCallee, CallAtCallee::untold, (0, untold), (1, unheard_of), (2, open), (3, ran),
-            (4, closed));
+            (4, closed), (5, forgotten));
 KEEL_FIELDS(CalleesWord, (400, call));
 
 namespace {
@@ -33,6 +33,7 @@ std::string client_prefix(VmId caller) { return fmt::format("{}{}-", senders::kV
 CallAtCallee at_callee(const Fate& fate) {
   if (fate.state == Fate::State::not_run) return CallAtCallee::unheard_of;
   if (fate.state == Fate::State::queued || fate.state == Fate::State::taken) return CallAtCallee::open;
+  if (fate.state == Fate::State::too_old) return CallAtCallee::forgotten;
   if (!fate.reply) return CallAtCallee::closed;
   const ServiceReply reply = read_service_reply(*fate.reply, false);
   const bool ran = reply.kind == ServiceReply::Kind::too_large ||

@@ -50,6 +50,11 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
       case CallAtCallee::ran:
         return done(fail(Errc::conflict, reason::kWasAnswered, "call {} was sent: the VM {} has answered it",
                          to_string(call.id), call.callee));
+      case CallAtCallee::forgotten:
+        return done(fail(Errc::conflict, reason::kWasAnswered,
+                         "the VM {} may have answered this call, and no longer knows. Resolve it as sent, "
+                         "and if its books lack it, make it again with a new key",
+                         call.callee));
       case CallAtCallee::closed:
         return done({});
       case CallAtCallee::unheard_of:
@@ -85,6 +90,7 @@ void Node::resolve_call(const std::string& name, CallId id, Resolution resolutio
   if (call == nullptr || resolution == Resolution::sent) return resolve({});
   if (call->original_id) return check_with_callee(parts_->context, *call, resolve);
   std::vector<HostId> hosts;
+  hosts.reserve(call->senders.size());
   for (const CallSender& sender : call->senders) hosts.push_back(sender.host);
   survey(hosts, name, kSurveyWait, [=, this](const std::map<HostId, HostReport>& reports) mutable {
     std::erase_if(hosts, [&](const HostId& host) {
