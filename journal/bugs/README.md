@@ -12,6 +12,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A dead name server stopped every dial](swaps/a-dead-name-server-stopped-every-dial.md)
 - [A dead second address ended the dial to a distant one](swaps/a-dead-second-address-ended-the-dial.md)
 - [A delete dropped committed swaps and calls](swaps/a-delete-dropped-committed-output.md)
+- [A delete ends a busy worker](swaps/a-delete-ends-a-busy-worker.md)
 - [A distant host seemed to lose the bank between pings](swaps/a-distant-host-seemed-to-lose-the-bank.md)
 - [A held swap was made for a caller that waited without reading](swaps/a-caller-that-had-not-read-was-paid.md)
 - [A parting swap was dropped because its socket was in an epoll](swaps/a-parting-swap-in-an-epoll-was-dropped.md)
@@ -49,8 +50,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A forked child destroyed the Python client's journal](clients/forked-child-destroys-journal.md)
 - [A held request outlived its key](clients/a-held-request-outlived-its-key.md)
 - [A load balancer was misled](clients/a-load-balancer-was-misled.md)
+- [A new journal deleted its neighbour](clients/a-new-journal-deleted-its-neighbour.md)
 - [A number of a reassigned name ran again](clients/a-reassigned-name-ran-again.md)
 - [A paid request got 404](clients/a-paid-request-got-404.md)
+- [A pause refused new keys](clients/a-pause-refused-new-keys.md)
 - [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
 - [A receipt of 20 KiB became a final 502](clients/large-reply-became-a-502.md)
 - [A request passed for one of its VM's namesake](clients/a-request-passed-for-its-namesakes.md)
@@ -95,6 +98,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A hand-over to a distant host was always taken back](failover/a-distant-heir-was-never-waited-for.md)
 - [A member that was marked out could not count again without etcd](failover/a-marked-member-could-not-count-without-etcd.md)
 - [A move from a displaced host to its stand-in became a failover](failover/a-move-from-a-displaced-host-became-a-failover.md)
+- [A move hid the note of commits](failover/a-move-hid-the-note-of-commits.md)
 - [A move was given up with a wrong reason](failover/a-move-was-given-up-with-a-wrong-reason.md)
 - [A paused primary gave way to a backup that could not take over](failover/a-paused-primary-gave-way-to-a-suspect.md)
 - [A primary let go when nobody could claim](failover/a-primary-let-go-while-etcd-was-down.md)
@@ -105,6 +109,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A rack that was lost during a change of members was awaited](failover/a-rack-lost-in-a-move-was-awaited.md)
 - [A relayed primary got an heir without its outlet](failover/a-relayed-primary-got-an-heir-without-its-outlet.md)
 - [A relayed report kept a controller in office](failover/a-relayed-report-kept-a-controller-in-office.md)
+- [A repair alternated between two hosts](failover/a-repair-alternated-between-two-hosts.md)
 - [A sick primary let go too late, or never](failover/sick-primary-let-go-too-late.md)
 - [A silent host had the lease store to itself](failover/a-silent-host-had-the-lease-store-to-itself.md)
 - [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
@@ -132,6 +137,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A damaged index could not be mended](storage/a-damaged-index-could-not-be-mended.md)
 - [A damaged replica is not gone](storage/a-damaged-replica-is-not-gone.md)
 - [A damaged tail passed for a torn one](storage/a-damaged-tail-passes-for-a-torn-one.md)
+- [A destroyed log vouched for a suspect](storage/a-destroyed-log-vouched-for-a-suspect.md)
 - [A disk whose reads hung silenced a guest](storage/hung-reads-silenced-a-guest.md)
 - [A full disk kept its old store under the mount](storage/a-full-disk-kept-its-old-store-under-the-mount.md)
 - [A full store could not sweep](storage/a-full-store-could-not-sweep.md)
@@ -142,6 +148,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A host with a stalled disk never stopped](storage/a-stalled-disk-never-stopped.md)
 - [A late mount set the real store aside](storage/a-late-mount-set-the-real-store-aside.md)
 - [A late volume hid the bare folders' VMs](storage/a-late-volume-hid-the-bare-folders-vms.md)
+- [A log with lost frames shows no length](storage/a-log-with-lost-frames-shows-no-length.md)
 - [A mount displaced the live store](storage/a-mount-displaced-the-live-store.md)
 - [A passing read error ended a VM](storage/a-passing-read-error-ended-a-vm.md)
 - [A returning volume needs room for two stores](storage/a-returning-volume-needs-room-for-two-stores.md)
@@ -158,7 +165,9 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [One refilled VM set a late volume aside](storage/one-refilled-vm-set-a-late-volume-aside.md)
 - [Read errors that came and went ended a VM](storage/read-errors-that-came-and-went-ended-a-vm.md)
 - [The scrub missed keys, roots and the last VMs](storage/the-scrub-missed-keys-roots-and-last-vms.md)
+- [Two bad bits in recent logs cost commits](storage/two-bad-bits-in-recent-logs.md)
 - [Two hung reads silenced a host's other VMs](storage/hung-reads-took-the-machines-workers.md)
+- [Two mistaken inits cost the votes](storage/two-mistaken-inits-cost-the-votes.md)
 - [Under the systemd unit, a lost state folder was not written back](storage/the-unit-hid-a-lost-state-folder.md)
 
 ## Rebuilds, restores, exports and imports
@@ -175,10 +184,12 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A halted original was paused for good by the next power cut](recovery/halted-original-wedges.md)
 - [A lost host that nobody remembered blocked a second rebuild](recovery/a-forgotten-lost-host-blocked-a-rebuild.md)
 - [A paused VM was not exported if its primary was down](recovery/paused-vm-is-not-exported.md)
+- [A rebuild forgot a lost site](recovery/a-rebuild-forgot-a-lost-site.md)
 - [A rebuild guessed who the members had been](recovery/a-rebuild-guessed-the-members.md)
 - [A rebuild lowered the level for a host that had been refused](recovery/rebuild-lowers-the-level.md)
 - [A rebuild paused every VM and then could not finish](recovery/rebuild-pauses-and-fails.md)
 - [A rebuild paused everything and waited for a full disk](recovery/a-rebuild-waited-for-a-full-disk.md)
+- [A rebuild seated a lost log](recovery/a-rebuild-seated-a-lost-log.md)
 - [A rebuild started a VM that an operator had stopped](recovery/rebuild-starts-a-stopped-vm.md)
 - [A rebuild took two stale replicas for a majority](recovery/rebuild-trusts-two-stale-replicas.md)
 - [A recovery could give up more than its dry run showed](recovery/recover-can-give-up-more-than-its-dry-run.md)
@@ -223,6 +234,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A refused malloc unmapped the program's other memory](guests/a-refused-malloc-unmapped-other-memory.md)
 - [A robust mutex in a file stayed locked for the next program](guests/robust-mutex-outlived-its-program.md)
 - [A robust mutex never reported its dead owner](guests/robust-mutex-stays-locked.md)
+- [A server completed a crashed script's response](guests/a-server-completed-a-crashed-scripts-response.md)
 - [After a real reboot, a VM with threads never ran again](guests/turn-ends-before-the-boot.md)
 - [After exec, a swap got 200 and was never made](guests/after-exec-a-swap-was-never-made.md)
 - [All loopback addresses were one](guests/all-loopback-addresses-were-one.md)
@@ -259,6 +271,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [The monotonic clock went back to zero at a restart](guests/monotonic-clock-went-back-at-a-restart.md)
 - [The request that others waited for was shut out](guests/awaited-request-was-shut-out.md)
 - [There was no /dev/shm](guests/there-was-no-dev-shm.md)
+- [Unread bodies pile up after a 202](guests/unread-bodies-pile-up-after-a-202.md)
 - [What a service had sent was dropped when it left](guests/service-leaves-early.md)
 
 ## Restarts, jobs and rollouts
@@ -266,6 +279,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A busy service was refused a restart at a healthy bank](releases/busy-service-cannot-restart.md)
 - [A computing service was ended before it booked a payment](releases/a-computing-service-was-ended-before-it-booked.md)
 - [A copied batch returned with its root](releases/a-copied-batch-returned-with-its-root.md)
+- [A copy from before the upgrade was made again](releases/a-copy-from-before-the-upgrade-was-made-again.md)
 - [A copy within its limit was refused](releases/a-copy-within-its-limit-was-refused.md)
 - [A cut layer was filled with zeros](releases/a-cut-layer-was-filled-with-zeros.md)
 - [A failed apply left two groups on different releases](releases/a-failed-apply-left-two-groups-apart.md)
@@ -291,16 +305,19 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A repeated apply passed a worker that was down](releases/a-repeated-apply-passed-a-worker-that-was-down.md)
 - [A repeated apply pruned on an untried release](releases/repeated-apply-pruned-on-an-untried-release.md)
 - [A restart beside a slow bank left payments out of the ledger](releases/restart-paid-behind-the-ledger.md)
+- [A restart held back the call for which it was waiting](releases/a-restart-held-back-a-call-back.md)
 - [A restart paid behind a Node service's ledger](releases/node-paid-behind-its-ledger.md)
 - [A restart that changed nothing dropped the release before](releases/unchanged-restart-made-a-release.md)
 - [A restart undid what a quiet program had written](releases/restart-undid-quiet-writes.md)
 - [A restart's grace cut off the swaps of a program that had ended](releases/grace-cut-off-last-swaps.md)
 - [A restored record revived a finished rollout](releases/a-restored-record-revived-a-rollout.md)
 - [A rollout blamed a release for a silent HTTPS bank](releases/a-rollout-blamed-a-release-for-a-silent-callee.md)
+- [A root parted the guest's hard link](releases/a-root-parted-the-guests-hard-link.md)
 - [A root with a damaged header lost a file](releases/damaged-tar-header.md)
 - [A rotated or emptied batch was paid twice](releases/rotated-batch-was-paid-twice.md)
 - [A second apply made the bad release the way back](releases/two-applies-leave-the-bad-release.md)
 - [A second restart, or a stop, left a VM with no program](releases/restart-left-no-program.md)
+- [A second root brought an unlisted disk's batch back](releases/a-second-root-brought-an-unlisted-batch-back.md)
 - [A server that polled for SIGTERM stayed down after a rollback](releases/server-that-polled-for-sigterm-stayed-down.md)
 - [A service passed its rehearsal by making a swap](releases/swap-passed-a-rehearsal.md)
 - [A service that was stopped between two tries lost a payment](releases/a-stopped-service-lost-a-payment.md)
@@ -321,6 +338,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An unknown entry spoilt an index](releases/an-unknown-entry-spoilt-an-index.md)
 - [An unlisted disk gained and lost batches](releases/an-unlisted-disk-gained-and-lost-batches.md)
 - [An upgrade began a batch again](releases/an-upgrade-began-a-batch-again.md)
+- [An upgrade moved HOME, and ran a job again](releases/an-upgrade-moved-home-and-ran-a-job-again.md)
 - [Applying an earlier partial root undid the release after it](releases/partial-root-undoes-another.md)
 - [Arguments near their limit made every restart by policy fail](releases/full-arguments-broke-the-policy.md)
 - [Calls that a restart held after SIGTERM were paid behind the books](releases/held-calls-were-paid-after-sigterm.md)
@@ -344,6 +362,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A closed terminal kept a host uncordoned](operations/a-closed-terminal-kept-a-host-uncordoned.md)
 - [A confirmed stop was never obeyed](operations/a-confirmed-stop-was-never-obeyed.md)
 - [A daemon with no descriptors left died](operations/a-daemon-without-descriptors-died.md)
+- [A delete that worked ended in doubt](operations/a-delete-that-worked-ended-in-doubt.md)
 - [A drain that had timed out landed after an uncordon](operations/a-timed-out-drain-landed-after-an-uncordon.md)
 - [A drain waited for ever beside a restart that could not go on](operations/drain-waited-for-a-parked-restart.md)
 - [A former primary vouched for a delete](operations/a-former-primary-vouched-for-a-delete.md)
@@ -363,12 +382,14 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A trace showed another request's payment](operations/a-trace-showed-anothers-payment.md)
 - [A waiting drain undid an uncordon](operations/a-waiting-drain-undid-an-uncordon.md)
 - [Advice to delete a VM left out its option](operations/advice-to-delete-left-out-its-option.md)
+- [An exiting host undid `site lost`](operations/an-exiting-host-undid-site-lost.md)
 - [Commands stayed at a backup that was cut from the primary](operations/commands-stayed-at-a-cut-off-backup.md)
 - [Commands stayed with a cut-off host](operations/commands-stayed-with-a-cut-off-host.md)
 - [Commands waited on a host that was cut from the primary](operations/commands-waited-on-a-host-cut-from-the-primary.md)
 - [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
 - [Lost output passed for success](operations/lost-output-passed-for-success.md)
 - [Nobody was paged when all of a VM's hosts were down](operations/nobody-was-paged-for-dead-hosts.md)
+- [`ok-to-stop` ignored a joining host](operations/ok-to-stop-ignored-a-joining-host.md)
 - [One SIGTERM to the process group counted as two](operations/one-sigterm-counted-as-two.md)
 - [The installed manual had broken links](operations/the-installed-manual-had-broken-links.md)
 - [The tests needed a program that nothing installed](operations/the-tests-needed-faketime.md)
@@ -382,6 +403,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A key was bound to the wrong things](security/a-key-was-bound-to-the-wrong-things.md)
 - [A late revocation covered the new certificate](security/a-late-revocation-covered-the-new-certificate.md)
 - [A member's revoked key worked at the peer ports](security/a-members-revoked-key-worked-at-the-peer-ports.md)
+- [A proxy's headers were misjudged](security/a-proxys-headers-were-misjudged.md)
 - [A revocation trusted a silent older host](security/a-revocation-trusted-a-silent-older-host.md)
 - [A revoked host's key worked at etcd and the bank](security/revoked-keys-at-etcd-and-the-bank.md)
 - [A revoked payment was made as a cut healed](security/a-revoked-payment-was-made-as-a-cut-healed.md)
@@ -394,6 +416,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Encrypting a machine hid its etcd member and audit trail](security/encrypting-a-machine-hid-its-etcd-member.md)
 - [Expired certificates could not be renewed](security/expired-certificates-could-not-be-renewed.md)
 - [Exposing a VM again dropped its client CA](security/exposing-again-dropped-the-client-ca.md)
+- [Exposing again during an upgrade dropped the client CA](security/exposing-again-during-an-upgrade-dropped-the-client-ca.md)
 - [Handshakes go newest first](security/handshakes-newest-first.md)
 - [Many hostnames stalled every host](security/many-hostnames-stalled-every-host.md)
 - [Many secrets stalled a host](security/many-secrets-stalled-a-host.md)
@@ -444,15 +467,21 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Backups
 
+- [A clock that was a little fast misdated objects](backups/a-clock-a-little-fast-misdated-objects.md)
 - [A damaged newest object left no advice](backups/a-damaged-newest-object-left-no-advice.md)
 - [A name meant the wrong VM](backups/a-name-meant-the-wrong-vm.md)
 - [A rebuild of the lease store ended backups in silence](backups/a-rebuild-ended-backups.md)
 - [A restore had stale labels and hostnames](backups/a-restore-had-stale-labels-and-hostnames.md)
 - [A restore of a restored VM did nothing](backups/a-restore-of-a-restored-vm-did-nothing.md)
+- [A restore of a restored VM to a checkpoint did nothing](backups/a-restore-to-a-checkpoint-did-nothing.md)
 - [A restore of many had a deleted VM, or lacked a real one](backups/a-restore-of-many-had-the-wrong-vms.md)
 - [A restore took the history that a recovery had given up](backups/a-restore-took-the-history-that-was-given-up.md)
+- [A sender that was cut off undid a deletion](backups/a-cut-off-sender-undid-a-deletion.md)
+- [A slow clock dropped history while another host was down](backups/a-slow-clock-won-while-a-host-was-down.md)
+- [A store below a mount point had no guard](backups/a-store-below-a-mount-point-had-no-guard.md)
 - [A wrong clock dropped history, and hid the lag](backups/a-wrong-clock-dropped-history.md)
 - [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
+- [Deleting held copies moved their original's time of deletion](backups/held-copies-moved-a-deletion.md)
 - [Hosts believed the store](backups/hosts-believed-the-store.md)
 - [Passing errors failed restores and bases, and a stalled sender stayed too long](backups/passing-errors-and-a-stalled-sender.md)
 - [`prune` dropped a VM that had come back](backups/prune-dropped-a-vm-that-came-back.md)
