@@ -10,7 +10,7 @@ import pytest
 from harness import wait_for
 from open_bugs import open_bug
 from test_old_lease_store import rebuild
-from test_open_disks import MEMBERS, destroy_log, next_count
+from test_damaged_disks import MEMBERS, destroy_log, next_count
 from test_sites import outside
 from test_versions import attempt
 
@@ -29,9 +29,7 @@ def declare_s3_lost(cluster):
     await_repair(cluster, without=["h3", "h6"], via=outside(cluster, "s3"))
 
 
-@open_bug("a rebuild gives a vote to a replica whose log is lost, and none to a sound one", race=True)
-@pytest.mark.no_stand_ins
-def test_a_vm_with_two_sound_replicas_resumes_after_a_rebuild(start_cluster):
+def rebuild_beside_a_destroyed_log(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, lease_members=1)
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
     confirmed = int(cluster.send("counter", "count"))
@@ -48,7 +46,22 @@ def test_a_vm_with_two_sound_replicas_resumes_after_a_rebuild(start_cluster):
     cluster.dev("heal")
     time.sleep(2)  # For h1 to read its log.
     rebuild(cluster)
+    return cluster, confirmed
+
+
+@open_bug("after a power cut, nothing shows that the end of a destroyed log was never committed", race=True)
+@pytest.mark.no_stand_ins
+def test_a_vm_with_two_sound_replicas_resumes_after_a_rebuild(start_cluster):
+    cluster, confirmed = rebuild_beside_a_destroyed_log(start_cluster)
     assert next_count(cluster) in (confirmed + 1, confirmed + 2)
+
+
+@pytest.mark.no_stand_ins
+def test_a_rebuild_leaves_both_sound_replicas_their_votes(start_cluster):
+    cluster, confirmed = rebuild_beside_a_destroyed_log(start_cluster)
+    cluster.dev("kill", "h1", wipe=True)
+    cluster.dev("heal")
+    assert int(cluster.send("counter", "count")) in (confirmed + 1, confirmed + 2)
 
 
 def test_a_site_stays_lost_when_its_daemons_hear_of_that_and_exit(start_cluster):

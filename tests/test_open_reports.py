@@ -13,7 +13,7 @@ from test_gateway import MIB, Web, certify, refusal
 from test_gateway import program as exposed  # noqa: F401
 from test_http_outlets import Relay, program  # noqa: F401
 from test_old_lease_store import wait_until_status_says_why
-from test_open_disks import MEMBERS, heal
+from test_damaged_disks import MEMBERS, heal
 from test_restart import keel, started
 
 pytestmark = pytest.mark.network_faults
@@ -25,19 +25,6 @@ def fires(alert, cluster, healthy):
     complaint = replay(alert, healthy, now, now, 1, cluster.directory / "alert.yml")
     assert complaint is None or "got: nil" in complaint, complaint
     return complaint is None
-
-
-@open_bug("`stale-write` says that a host which has just rebooted did not refuse", race=True)
-def test_a_host_that_has_just_rebooted_is_not_said_to_take_a_stale_write(start_cluster):
-    cluster = start_cluster(hosts=3, racks=3)
-    cluster.create_vm("teller", hosts=MEMBERS)
-    cluster.dev("slow-net", "h3", delay_ms=50)  # It lengthens the time before h3 knows its promise.
-    for _ in range(3):
-        cluster.wait_until_protected("teller")
-        cluster.dev("reboot", "h3")
-        for _ in range(15):
-            done = keel(cluster, "replica", "stale-write", "teller", "--host", "h3")
-            assert "DID NOT REFUSE" not in done.stdout + done.stderr
 
 
 @open_bug("before a rebuild, `status` calls running sites down and suggests `site lost`", race=True)

@@ -2,6 +2,7 @@
 
 #include "control/goals.h"
 #include "protocol/limits.h"
+#include "protocol/records/salvage.h"
 #include "sim/ailment.h"
 #include "sim/callers.h"
 #include "sim/describe.h"
@@ -238,7 +239,42 @@ class Trial {
         continue;
       probes.push_back(&clients_.send(vm, {}));
     }
-    for (const Request* probe : probes) expect_answer(*probe, kPromisedOutage, "after the faults ended");
+    for (const Request* probe : probes) {
+      sim_.run_until([&] { return !probe->open(); }, probe->sent_at + kPromisedOutage - sim_.now());
+      if (probe->open() && recover_if_log_is_destroyed(probe->submission.vm)) continue;
+      expect_answer(*probe, kPromisedOutage, "after the faults ended");
+    }
+  }
+
+  // By the audit's own account, and not by what the hosts say.
+  bool has_destroyed_log(VmAudit& vm) {
+    const Member* rotten = world_.audit.rotten ? vm.record().member_on(*world_.audit.rotten) : nullptr;
+    if (rotten == nullptr) return false;
+    const Freshness its = vm.replica(rotten->host).freshness();
+    const auto is_behind = [&](const Member& other) {
+      return &other == rotten || vm.replica(other.host).freshness() < its;
+    };
+    return !vm.intact(*rotten) || (!its.whole && std::ranges::all_of(vm.record().members, is_behind));
+  }
+
+  // Suspects cannot show that the end of such a log was never committed, so the VM must wait for consent.
+  // The audit still fails the run if the recovery loses anything.
+  bool recover_if_log_is_destroyed(const std::string& name) {
+    VmAudit* vm = operator_.find(name);
+    if (vm == nullptr || !has_destroyed_log(*vm)) return false;
+    std::map<HostId, HostReport> reports;
+    for (Host& host : world_.hosts) {
+      if (host.up()) reports[host.name] = host.node().report();
+    }
+    const Result<Salvage> plan = plan_salvage(vm->record(), reports);
+    if (!plan || !plan->holder_is_stuck) return false;
+    sim_.trace("operator: recover {} on {}", name, plan->survivor);
+    Host& survivor = world_.host(plan->survivor);
+    survivor.run([&survivor, record = vm->record()] {
+      survivor.node().force(
+          record, [](const auto&) {}, true);
+    });
+    return true;
   }
 
   void expect_answer(const Request& probe, Duration limit, std::string_view when) {
@@ -398,7 +434,9 @@ class Trial {
     for (const Duration end = sim_.now() + kRecoveryLimit; sim_.now() < end && !sim_.failed();) {
       if (world_.poll_until(at_rest, 1s)) return check_books();
       for (Host& host : world_.hosts) operator_.end_drain(host);
-      for (const std::string& vm : vms_) operator_.revive(vm);
+      for (const std::string& vm : vms_) {
+        if (!recover_if_log_is_destroyed(vm)) operator_.revive(vm);
+      }
     }
     sim_.fail("the cluster never came to rest: {}", trouble);
   }

@@ -63,6 +63,9 @@ class ThreadedStore final : public DiskStore {
   void write_pages(VmId vm, Bytes changes, Done done) override {
     pass(&Store::write_pages, std::move(done), vm, std::move(changes));
   }
+  void fill_hole(VmId vm, const Checkpoint& checkpoint, Done done) override {
+    pass(&Store::fill_hole, std::move(done), vm, checkpoint);
+  }
   void digest(VmId vm, Callback<storage::ImageDigests> done) override {
     pass(&DiskStore::digest, std::move(done), vm);
   }

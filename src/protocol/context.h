@@ -47,8 +47,9 @@ struct Context {
   Life life;  // 0 until the first has begun.
   DiskId disk;
   std::set<VmId> suspects;
-  bool was_lost = false;  // VMs may have gone on without commits that this disk holds.
-  std::string trouble;    // While not empty, this host's replicas answer nothing.
+  bool was_lost = false;      // VMs may have gone on without commits that this disk holds.
+  bool lost_records = false;  // Its start found damage that may have taken all trace of a replica.
+  std::string trouble;        // While not empty, this host's replicas answer nothing.
   bool leaving = false;
   Time next_handover = kLongAgo;
   Time next_move_to_pages = kLongAgo;     // Of an inbox that an older release kept in the journal.

@@ -14,11 +14,11 @@ keel_library(keel_storage_core
           segments/acknowledged.cc segments/exporter.cc segments/lane.cc segments/log_queue.cc segments/nonces.cc segments/write_size.cc
           segments/contents.cc segments/index.cc segments/layer.cc segments/layout.cc segments/pool.cc segments/reading.cc
           segments/replica.cc segments/right_of_way.cc segments/segment_store.cc segments/start.cc segments/survey.cc segments/sweep.cc
-          segments/sweeper.cc segments/vault.cc segments/writer.cc snapshot_files.cc sure_reads.cc
+          segments/replay.cc segments/sweeper.cc segments/vault.cc segments/writer.cc snapshot_files.cc sure_reads.cc
   DEPS keel_protocol keel_storage_messages IPSec_MB OpenSSL::Crypto)
 
 keel_library(keel_storage
-  SOURCES data_folder.cc directory.cc dump.cc place_file.cc placed_folder.cc posix_file_system.cc thread_workers.cc
+  SOURCES ballast.cc data_folder.cc directory.cc dump.cc place_file.cc placed_folder.cc posix_file_system.cc thread_workers.cc
           watched_file.cc
   DEPS keel_storage_core nlohmann_json::nlohmann_json Threads::Threads)
 

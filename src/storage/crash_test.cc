@@ -198,6 +198,7 @@ class CrashRun {
     Store& store = *host_.store;
     Version next = vm.versions.back();
     next.meta->copying_over = next.last();
+    next.meta->mendable = false;
     store.save(*next.meta, logged(vm, next));
     const Position start{Generation{2}, next.last() + random_() % 5};
     store.begin_copy(vm.id, start, logged(vm, next));
@@ -226,6 +227,9 @@ class CrashRun {
       if (rotted_ && replica && replica->meta.copying_over && version.meta && !version.meta->copying_over)
         version.meta->copying_over = version.last();
       if (rotted_ && replica && version.meta) version.meta->log_lost |= replica->meta.log_lost;
+      if (rotted_ && replica && version.meta && replica->meta.copying_over)
+        version.meta->mendable =
+            replica->meta.mendable && std::ranges::any_of(replica->log, &Checkpoint::is_hole);
     }
     // Two lives of a replica can look alike from their logs, so any version that fits the images will do.
     std::erase_if(vm.versions, [&](const Version& version) { return !version.matches(replica); });

@@ -264,6 +264,28 @@ TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsMendedOrReported) {
   }
 }
 
+TEST_F(Recovery, AHoleThatACopyHasMadeUpForIsNoDamageToTheNextStart) {
+  use_large_segments();
+  ASSERT_TRUE(commit(filling(1, 0, 1, 'a')));
+  const uint64_t second = log_end();
+  for (CheckpointNumber number = 2; number <= 4; ++number)
+    ASSERT_TRUE(commit(filling(number, number, 1, 'b')));
+  const ModelImages images = read_files(*store);
+  close();
+  flip_bit(kDataName, second + 100);
+  open();
+  const RecoveredReplica holed = recovered.replicas.at(0);
+  ASSERT_EQ(holed.log.size(), 3);
+  EXPECT_TRUE(holed.meta.mendable && holed.log[0].is_hole() && holed.log[1].intact(kTestSizes));
+
+  ASSERT_TRUE(completes([&](auto done) { store->begin_copy(kVm, holed.log.back().position, done); }));
+  ASSERT_TRUE(completes([&](auto done) { store->write_pages(kVm, filling(2, 2, 1, 'b').guest, done); }));
+  ASSERT_TRUE(save(test_meta()));
+  reopen_after_power_loss();
+  EXPECT_EQ(damage(), "");
+  EXPECT_EQ(read_files(*store), images);
+}
+
 TEST_F(FramesInFlight, ThoseThatAreDamagedInAPowerCutAfterTheirAcknowledgementAreMissed) {
   for_each_seed(60, [&](TestHost& host, uint64_t seed) {
     const CheckpointNumber last = 1 + seed % 6;

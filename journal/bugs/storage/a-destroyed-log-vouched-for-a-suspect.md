@@ -9,7 +9,10 @@ Known from [an earlier fix](a-damaged-replica-is-not-gone.md), which made it a c
 **Fix.** It counts as absent, even under a new id. Two trusted members go on without it. Otherwise the VM pauses, and `vm recover` goes on.
 
 **Cost.** This brings back [a pause that was once removed](../../decisions/storage/nonces-and-echoes.md#a-lost-log-that-held-up-a-takeover): a power cut that destroys the longest log needs an operator, even if that log's end was never committed.
-The two cases can leave the same bytes, since no disk records a commit before its output leaves. The simulator met that pause in one seed of 100,000, and still reports it as a failure.
+The two cases can leave the same bytes, since no disk records a commit before its output leaves. [A log whose end can still be read](two-bad-bits-in-recent-logs.md) causes no pause.
+
+The simulator met the pause in seed 70011425, where the only copy of an uncommitted checkpoint is lost before a power cut, and reported it as a failure.
+Its operator now runs a forced recovery, but only if the audit's own account shows a destroyed log that may have been the longest. The run still fails if that loses a commit.
 
 **What is left.** An emptied disk shows no length. One of those beside an old disk looks just like one beside a power cut, after which the VM must resume.
 

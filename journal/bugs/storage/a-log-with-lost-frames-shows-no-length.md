@@ -5,11 +5,15 @@
 **How it showed.** One disk went back, five blocks at the end of a second's log were zeroed, and the third was behind. The VM resumed without five
 confirmed commits.
 
-**Cause.** A takeover pauses if a destroyed log was longer than the others. But the store records only the length that it could still read, although
-it knows that an acknowledged frame is missing.
+**Cause.** A takeover pauses if a destroyed log was longer than the others. But the store recorded only the length that it could still read, although
+it knew that an acknowledged frame was missing.
 
-**Fix.** Still open, and not yet tried. A log of unknown length should count as possibly longer.
+**Fix.** A start that finds damage to the whole disk marks each replica's end as unknown, until it is whole again. So is a replica that it has to make anew
+for a VM whose member it was, since the damage may have taken all trace of the old one. A takeover, a rebuild and `vm recover` treat such a log as the longest.
 
-**Cost.** None yet.
+**Cost.** If a power cut leaves one disk with such damage, all VMs with a member there and another that is suspect wait for an operator. Before, they resumed.
+Two trusted members go on as they did.
 
-**Test.** `test_an_old_disk_and_a_few_bad_blocks_undo_no_commit`, which is expected to fail.
+**What is left.** If the damage took all trace of a replica, and the host restarts again before any claimant has reached it, it looks like an emptied disk.
+
+**Test.** `test_an_old_disk_and_a_few_bad_blocks_undo_no_commit`.

@@ -72,4 +72,9 @@ void AuditedStore::write_pages(VmId vm, Bytes changes, Done done) {
   store_.write_pages(vm, std::move(changes), std::move(done));
 }
 
+void AuditedStore::fill_hole(VmId vm, const Checkpoint& checkpoint, Done done) {
+  writing(vm);
+  store_.fill_hole(vm, checkpoint, std::move(done));
+}
+
 }  // namespace keel::sim

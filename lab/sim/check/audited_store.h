@@ -20,6 +20,7 @@ class AuditedStore final : public Store {
   void apply(VmId vm, const Checkpoint& checkpoint, Done done) override;
   void begin_copy(VmId vm, Position start, Done done) override;
   void write_pages(VmId vm, Bytes changes, Done done) override;
+  void fill_hole(VmId vm, const Checkpoint& checkpoint, Done done) override;
 
   void allow_level(Version level) override { store_.allow_level(level); }
   void read_state(VmId vm, Callback<Bytes> done) override { store_.read_state(vm, std::move(done)); }

@@ -59,6 +59,18 @@ TEST_F(Damage, TwoReplicasWithDifferentBadPagesMendEachOther) {
   EXPECT_EQ(count(EventKind::cleared, &A) + count(EventKind::cleared, &B), 2);
 }
 
+TEST_F(Damage, ALaggardFetchesTheLastCommitsFromAReplicaThatCannotBeMended) {
+  C.crash();
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  drop(a<PagesFound>());
+  rot_a_page(B, vm().record().id);
+  A.lose_power();
+  C.start();
+  expect_resumes_with(confirmed);
+}
+
 TEST_F(Damage, AForcedRecoveryWaitsForAFresherReplicaThatIsBeingMended) {
   const auto plan = [&] {
     const VmRecord record = vm().record();
@@ -68,7 +80,7 @@ TEST_F(Damage, AForcedRecoveryWaitsForAFresherReplicaThatIsBeingMended) {
   const Request& confirmed = settle({&A});
   ASSERT_TRUE(answered(confirmed, kPromptly));
   wait(kPromptly);
-  const auto unmended = drop(a<PagesFound>());
+  const auto unmended = drop(a<PagesFound>() | (to(B) & a<Fetch>()));
   rot_a_page(B, vm().record().id);
   A.lose_power();
   C.start();
@@ -92,7 +104,7 @@ TEST_F(Damage, AClaimantMendsItsFresherLogBeforeItTrustsASuspect) {
   const Request& confirmed = settle({&A});
   ASSERT_TRUE(answered(confirmed, kPromptly));
   A.put_back(old, true);
-  const auto unmended = hold(a<PagesFound>());
+  const auto unmended = hold(a<PagesFound>() | (to(C) & a<Fetch>()));
   rot_a_page(C, vm().record().id);
   ASSERT_EQ(await(EventKind::claimed), &C);
 
@@ -100,7 +112,8 @@ TEST_F(Damage, AClaimantMendsItsFresherLogBeforeItTrustsASuspect) {
   world.leases.heal();
   A.start();
   wait(5s);
-  EXPECT_EQ(count(EventKind::fetching), 0);
+  EXPECT_EQ(count(EventKind::fetching, &C), 0);
+  EXPECT_EQ(count(EventKind::stamped), 0);
   lift(behind);
   lift(unmended);
   expect_resumes_with(confirmed);
@@ -120,7 +133,7 @@ TEST_F(Damage, AnOperatorCanGiveUpAFresherLogThatASuspectWaitsFor) {
   };
   ASSERT_TRUE(answered(settle({&A}), kPromptly));
   A.put_back(old, true);
-  drop(a<PagesFound>());
+  drop(a<PagesFound>() | (to(C) & a<Fetch>()));
   rot_a_page(C, vm().record().id);
   ASSERT_EQ(await(EventKind::claimed), &C);
   world.leases.rule = nullptr;
@@ -217,6 +230,107 @@ TEST_F(Damage, TheOnlyOtherLogIsNotGivenUpForOneBadPage) {
   A.start();
   world.network.heal();
   expect_resumes_with(confirmed);
+}
+
+// Each host has lost power, and only A and B have the last commit.
+class BadCheckpoints : public Scenario {
+ protected:
+  BadCheckpoints() : Scenario(with_long_logs()) {}
+
+  static sim::Setup with_long_logs() {
+    sim::Setup setup;
+    setup.store.settings = {.segment = 256 * KiB, .new_key = storage::segments::Settings::tiny(1).new_key};
+    return setup;
+  }
+
+  void SetUp() override {
+    Scenario::SetUp();
+    for (CheckpointNumber& number : on_all) number = confirm();
+    C.lose_power();
+    world.leases.down = true;
+    for (CheckpointNumber& number : on_two) number = confirm();
+    confirm();
+    A.lose_power();
+    B.lose_power();
+    world.leases.heal();
+  }
+
+  CheckpointNumber confirm() {
+    confirmed = &settle({&A}, 4);
+    EXPECT_TRUE(answered(*confirmed, kPromised));
+    wait(kPromptly);
+    return tip(A).number;
+  }
+
+  void start_with_bad(Host& host, CheckpointNumber number) {
+    using namespace storage;
+    const segments::Replay replay = segments::survey(*host.disk.files, 0)->replays.at(vm().record().id);
+    const auto found = std::ranges::find_if(replay.committed, [=](const segments::Unread& each) {
+      return each.checkpoint && each.checkpoint->position.number == number;
+    });
+    ASSERT_NE(found, replay.committed.end());
+    const auto file = [&](const char* name) { return host.disk.files->open(name, Access::write).value(); };
+    ASSERT_TRUE(file(segments::kDataName)->write_durably(found->body.at(0).address, "rot"));
+    ASSERT_TRUE(file(segments::kAcknowledgedName)->resize(kBlockSize));  // It may still have a twin.
+    world.audit.rotten = host.name;
+    host.start();
+    ASSERT_TRUE(within(kPromised, [&] { return count(EventKind::replica_damaged, &host) > 0; }));
+  }
+
+  void expect_no_loss() {
+    EXPECT_TRUE(answered(settle({&B}), 2 * kPromised));
+    EXPECT_TRUE(answered_again(*confirmed));
+    EXPECT_EQ(recover(), "");
+  }
+
+  std::array<CheckpointNumber, 2> on_all{};
+  std::array<CheckpointNumber, 2> on_two{};
+  const Request* confirmed = nullptr;
+};
+
+TEST_F(BadCheckpoints, ThatOnlyTheOtherDamagedLogHasAreFilledFromIt) {
+  start_with_bad(A, on_two[0]);
+  start_with_bad(B, on_two[1]);
+  C.start();
+  expect_no_loss();
+}
+
+TEST_F(BadCheckpoints, ThatTheLaggardHasAppliedDoNotKeepTheRestFromIt) {
+  start_with_bad(A, on_all[1]);
+  start_with_bad(B, on_all[1]);
+  C.start();
+  expect_no_loss();
+}
+
+TEST_F(BadCheckpoints, CostNothingIfThePowerFailsAgainBeforeAndAfterTheyAreFilled) {
+  const auto cut_power = [&] {
+    for (Host* host : {&A, &B}) {
+      host->lose_power();
+      host->start();
+    }
+  };
+  const auto unfilled = drop(a<PagesFound>());
+  start_with_bad(A, on_two[1]);
+  start_with_bad(B, on_two[0]);
+  world.audit.rotten.reset();  // No later start may find damage.
+  wait(kPromptly);
+  cut_power();
+  lift(unfilled);
+  ASSERT_EQ(await(EventKind::cleared), &A);
+  wait(kPromptly);
+  cut_power();
+  C.start();
+  expect_no_loss();
+  cut_power();
+  expect_no_loss();
+}
+
+TEST_F(BadCheckpoints, ThatNoLogHasPauseTheVm) {
+  start_with_bad(A, on_two[0]);
+  start_with_bad(B, on_two[0]);
+  C.start();
+  wait(10s);
+  EXPECT_EQ(count(EventKind::settled), 0);
 }
 
 // Every page of it passes its sum, although some are old.

@@ -46,6 +46,9 @@ class QueuedStore final : public Store {
   void write_pages(VmId vm, Bytes changes, Done done) override {
     inner_.write_pages(vm, changes, synced(changes.size(), std::move(done)));
   }
+  void fill_hole(VmId vm, const Checkpoint& checkpoint, Done done) override {
+    inner_.fill_hole(vm, checkpoint, synced(checkpoint.size(), std::move(done)));
+  }
   uint64_t position() const override { return inner_.position(); }
   uint64_t free_bytes() const override { return inner_.free_bytes(); }
 

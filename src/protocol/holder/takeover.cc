@@ -80,11 +80,12 @@ CheckpointNumber Takeover::missed_commit(const Freshness& freshness) const {
 }
 
 // A log that damage has destroyed still shows how long it was, even if its disk has had to take a new id.
+// One that cannot show even that may have been the longest.
 bool Takeover::has_lost_more(const Member& member, const Freshness& freshness) const {
   const auto host = group_.followers().find(member.host);
   if (host == group_.followers().end()) return false;
   const std::optional<Promise>& promise = host->second.promise;
-  return promise && promise->log.lost && promise->freshness > freshness;
+  return promise && (promise->log.end_unknown || (promise->log.lost && promise->freshness > freshness));
 }
 
 // Only members that are not suspect can show that what a fresher one had was never committed.
@@ -96,7 +97,7 @@ bool Takeover::is_freshest_of_quorum(const Freshness& freshness) const {
          });
 }
 
-// The member whose destroyed log was longer than any that is left, once all have answered.
+// The member whose destroyed log may have been longer than any that is left, once all have answered.
 const Member* Takeover::longest_lost_log() const {
   Freshness left;
   for (const auto& [host, follower] : group_.followers()) {
@@ -129,19 +130,29 @@ void Takeover::choose_log() {
   local_.note_lost_commit(lost_commit_);
 }
 
+// A damaged replica is one too, if the local log reaches the part of its log that is intact.
+bool Takeover::is_source(const Promise& promise) const {
+  Freshness freshness = promise.freshness;
+  const std::optional<CheckpointNumber>& after = promise.log.intact_after;
+  freshness.whole = freshness.whole || (after && local_.whole() && local_.log().match(promise.log) >= after);
+  return has_every_commit(freshness);
+}
+
 // The freshest log of all is often that of the last holder, which may have lost the VM because it cannot
 // send data. A source cannot be changed once asked, so give every other live member a moment to answer, and
 // take the stalest log that is fresh enough. Of equal ones, the last holder's comes last.
+// A damaged one is the last resort.
 void Takeover::choose_source() {
   const Time now = context_.now();
-  std::optional<std::tuple<Freshness, bool, HostId>> best;
+  std::optional<std::tuple<bool, Freshness, bool, HostId>> best;
   for (const Member& member : group_.record().members) {
     const Follower* follower = group_.follower(member);
     const bool held_last = member.host == last_holder_;
     if (follower == nullptr) {
       if (!held_last && now - began_ < timing::kRetry && !context_.peers[member.host].silent(now)) return;
-    } else if (member.host != context_.self() && has_every_commit(follower->promise->freshness)) {
-      const std::tuple candidate{follower->promise->freshness, held_last, member.host};
+    } else if (member.host != context_.self() && is_source(*follower->promise)) {
+      const Freshness& freshness = follower->promise->freshness;
+      const std::tuple candidate{!freshness.whole, freshness, held_last, member.host};
       best = std::min(best.value_or(candidate), candidate);
     }
   }

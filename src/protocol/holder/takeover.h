@@ -44,6 +44,7 @@ class Takeover {
 
   void choose_log();
   void choose_source();
+  bool is_source(const Promise& promise) const;
   bool has_every_commit(const Freshness& freshness) const;
   bool is_freshest_of_quorum(const Freshness& freshness) const;
   bool has_lost_more(const Member& member, const Freshness& freshness) const;

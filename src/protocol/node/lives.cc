@@ -34,6 +34,7 @@ Lives::Lives(Context& context, const Recovered& recovered, Hooks hooks)
   });
   // Recovery has already dropped the damaged part, so the old id must not outlive this start.
   if (!damage_.empty()) {
+    context_.lost_records = true;
     context_.disk = identity_.id = {context_.ports.clock.random()};
     context_.ports.store.save_identity(identity_, [] {});
   }

@@ -13,6 +13,7 @@ constexpr Duration kDoubtRecord = 300ms;
 
 Vm::Source::Source(Context& context, Replica& replica, const HostId& to, const Fetch& fetch)
     : claimant(fetch.claimant),
+      whole(replica.whole()),
       feed{context,
            replica,
            replica.log(),
@@ -49,7 +50,8 @@ bool Vm::holder_silent() const {
 
 void Vm::tick() {
   if (const VmRecord* known = record()) replica_.grow_to(known->sizes);
-  if (source_ && (context_.now() - source_->asked_at > timing::kLease || !replica_.whole())) source_.reset();
+  if (source_ && (context_.now() - source_->asked_at > timing::kLease || source_->whole != replica_.whole()))
+    source_.reset();
   if (source_) {
     source_->feeder.tick();
   } else if (!watchdog_.holder_silent()) {
@@ -175,9 +177,9 @@ void Vm::on(const HostId& from, const Refusal& refusal) {
 }
 
 void Vm::on(const HostId& from, const Fetch& fetch) {
-  if (!replica_.admit(from, fetch.route)) return;
+  if (!replica_.admit(from, fetch.route) || !replica_.can_supply(fetch.log)) return;
   // Once the holder has written here, this is no longer the log that the promise described.
-  if (!replica_.whole() || replica_.has_accepted() || replica_.meta().stamp == fetch.route.generation) return;
+  if (replica_.has_accepted() || replica_.meta().stamp == fetch.route.generation) return;
   if (!source_ || source_->claimant != fetch.claimant)
     source_ = std::make_unique<Source>(context_, replica_, from, fetch);
   source_->asked_at = context_.now();

@@ -85,6 +85,7 @@ class Vm {
     Source(Context& context, Replica& replica, const HostId& to, const Fetch& fetch);
 
     Route claimant;
+    bool whole;  // As the replica was when it was asked.
     Time asked_at;
     Feed feed;
     Feeder feeder;

@@ -40,13 +40,15 @@ struct ReplicaMeta {
   std::optional<CheckpointNumber> copying_over;
   Seating seating;
   HostId promised_to;  // An old lease store could give that generation to another host as well.
-  // With `copying_over`: damage took the log, so the replica cannot supply what it votes with.
+  // With `copying_over`: damage took some of the log, and only a copy can make up for that.
   bool log_lost = false;
-  // With `copying_over`: only pages are in doubt, and no copy has begun. So the replica is whole again once
+  // With `copying_over`: no copy has begun. So the replica is whole again once its log has no hole and
   // every page passes its sum, which half a copy would do too. `begin_copy` clears it.
   bool mendable = false;
   RunChange run_change;       // The latest.
   std::vector<Seat> members;  // Under the roster of `seating`. Empty if an older release stored that.
+  // Damage took records that the disk had acknowledged, so the replica may have held more than it shows.
+  bool end_unknown = false;
 
   bool operator==(const ReplicaMeta&) const = default;
 };
@@ -54,7 +56,7 @@ struct ReplicaMeta {
 struct RecoveredReplica {
   ReplicaMeta meta;
   Position applied;             // The images hold this checkpoint, and perhaps parts of later ones.
-  std::vector<Checkpoint> log;  // Those after `applied`, without gaps.
+  std::vector<Checkpoint> log;  // Those after `applied`, without gaps. A damaged one may have holes.
   // Not empty if this start found its log or key damaged. Its votes are intact, and `copying_over` is set.
   std::string damage;
 };
@@ -120,6 +122,8 @@ class Store {
   // checkpoints may be applied before or after them until then. Mending writes pages with no `begin_copy`.
   virtual void begin_copy(VmId vm, Position start, Done done) = 0;
   virtual void write_pages(VmId vm, Bytes changes, Done done) = 0;
+  // Gives a hole in the log its body back. It is a call on the log too.
+  virtual void fill_hole(VmId vm, const Checkpoint& checkpoint, Done done) = 0;
 
   // Rises with each durable call on the log and at no other time. Only a rolled-back disk reopens lower.
   virtual uint64_t position() const = 0;

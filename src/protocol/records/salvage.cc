@@ -48,6 +48,7 @@ bool awaits_damaged_log(const VmRecord& record, const std::map<HostId, HostRepor
   std::pair<Generation, CheckpointNumber> whole;
   std::pair<Generation, CheckpointNumber> damaged;
   bool suspected = false;
+  bool end_unknown = false;
   const auto is_taken_over = [&](const VmStatus& held) {
     return held.id == record.id && held.state != VmState::starting;
   };
@@ -59,8 +60,9 @@ bool awaits_damaged_log(const VmRecord& record, const std::map<HostId, HostRepor
     auto& freshest = replica->copying ? damaged : whole;
     freshest = std::max(freshest, {replica->stamp, replica->vouches_for});
     suspected = suspected || (replica->suspect && !replica->copying);
+    end_unknown = end_unknown || replica->end_unknown;
   }
-  return suspected && damaged > whole;
+  return suspected && (end_unknown || damaged > whole);
 }
 
 bool is_suspect(const HostReport& report, VmId vm) {

@@ -48,6 +48,28 @@ void Log::forget_through(CheckpointNumber number) {
   }
 }
 
+std::vector<Position> Log::holes() const {
+  std::vector<Position> found;
+  for (const Entry& held : entries_) {
+    if (held.checkpoint.is_hole()) found.push_back(held.checkpoint.position);
+  }
+  return found;
+}
+
+bool Log::lacks(const Checkpoint& checkpoint) const {
+  if (checkpoint.position == base_ || !contains(checkpoint.position)) return false;
+  const Checkpoint& own = at(checkpoint.position.number);
+  return own.is_hole() && own.checksum == checkpoint.checksum;
+}
+
+void Log::fill_hole(const Checkpoint& intact) {
+  KEEL_ASSERT(lacks(intact));
+  auto held = entries_.begin() + static_cast<ptrdiff_t>(intact.position.number - base_.number - 1);
+  held->checkpoint = intact;
+  while (++held != entries_.end()) held->bytes_before += intact.size();
+  bytes_pushed_ += intact.size();
+}
+
 std::vector<Position> Log::run_ends() const {
   std::vector<Position> ends{base_};
   for (const Entry& held : entries_) {

@@ -29,6 +29,10 @@ class Log {
   void cut(CheckpointNumber last_kept);
   void forget_through(CheckpointNumber number);
 
+  std::vector<Position> holes() const;
+  bool lacks(const Checkpoint& checkpoint) const;  // Whether it has a hole for just that one.
+  void fill_hole(const Checkpoint& intact);
+
   std::vector<Position> run_ends() const;
   // The last checkpoint that the other log shares with this one, if that is the base or later.
   std::optional<CheckpointNumber> match(const LogShape& other) const;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kCheckedPages = 2048;  // At a time.
 constexpr size_t kAskedPages = 64;
+constexpr size_t kGivenBytes = 1 * MiB;  // Of checkpoints in one answer, though the last may overshoot.
 constexpr Duration kPatience = 1s;
 
 struct Candidate {
@@ -89,6 +90,17 @@ Bytes as_changes(Space space, const Candidates& pages) {
   return Bytes(std::move(changes));
 }
 
+std::vector<Checkpoint> find_checkpoints(const Log& log, const std::vector<Position>& wanted) {
+  std::vector<Checkpoint> found;
+  size_t bytes = 0;
+  for (const Position& position : wanted) {
+    if (bytes < kGivenBytes && position != log.base() && log.contains(position) &&
+        !log.at(position.number).is_hole())
+      bytes += found.emplace_back(log.at(position.number)).size();
+  }
+  return found;
+}
+
 }  // namespace
 
 void Mender::tick() {
@@ -105,6 +117,8 @@ PageRange Mender::range() const {
 }
 
 void Mender::check() {
+  if (std::vector<Position> holes = log_.holes(); !holes.empty())
+    return send_to_others({.vm = meta_.vm, .holes = std::move(holes)});
   busy_ = true;
   std::vector<uint32_t> all(range().count);
   std::iota(all.begin(), all.end(), range().first);
@@ -135,21 +149,44 @@ void Mender::ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>&
   for (uint32_t index = 0; index < read.size() && wanted_.size() < kAskedPages; ++index) {
     if (read[index] == kLostSum) wanted_[range().first + index] = recorded[index];
   }
-  asked_at_ = context_.now();
-  const VmRecord* record = context_.directory.find(meta_.name);
-  if (record == nullptr) return;
   PagesWanted wanted{
       .vm = meta_.vm, .space = range().space, .applied = applied_, .log = {.run_ends = log_.run_ends()}};
   for (const auto& [page, sum] : wanted_) {
     wanted.pages.push_back(page);
     wanted.sums.push_back(sum);
   }
+  send_to_others(wanted);
+}
+
+void Mender::send_to_others(const PagesWanted& wanted) {
+  const VmRecord* record = context_.directory.find(meta_.name);
+  asked_at_ = context_.now();
+  if (record == nullptr) return;
   for (const HostId& host : record->hosts()) {
     if (host != context_.self()) context_.send(host, wanted);
   }
 }
 
+void Mender::note_progress() {
+  life_.renew();  // A check that is under way has not seen what is now written.
+  busy_ = true;
+  stuck_ = false;
+  asked_at_ = context_.now();
+}
+
+void Mender::fill_holes(std::vector<Checkpoint> found) {
+  std::erase_if(found,
+                [this](const Checkpoint& each) { return !log_.lacks(each) || !each.intact(meta_.sizes); });
+  if (found.empty()) return;
+  note_progress();
+  hooks_.fill_holes(found, life_.guard([this] {
+    busy_ = false;
+    check();
+  }));
+}
+
 void Mender::on(const PagesFound& found) {
+  if (!found.checkpoints.empty()) return fill_holes(found.checkpoints);
   for (const Bytes& changes : {found.changes, found.dated}) {
     if (!valid_changes(changes.view(), meta_.sizes, Author::daemon)) return;
   }
@@ -166,10 +203,7 @@ void Mender::on(const PagesFound& found) {
   }
   if (pages.empty()) return;
   for (const auto& [number, page] : pages) wanted_.erase(number);
-  life_.renew();  // A check that is under way has not seen these.
-  busy_ = true;
-  stuck_ = false;
-  asked_at_ = context_.now();
+  note_progress();
   hooks_.write(as_changes(space, pages), life_.guard([this] {
     busy_ = false;
     if (wanted_.empty()) check();
@@ -178,6 +212,8 @@ void Mender::on(const PagesFound& found) {
 
 void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, CheckpointNumber applied,
                 const Lifetime& life, const HostId& asker, const PagesWanted& wanted) {
+  if (auto found = find_checkpoints(log, wanted.holes); !found.empty())
+    return context.send(asker, PagesFound{.vm = wanted.vm, .checkpoints = std::move(found)});
   const std::vector<uint32_t>& pages = wanted.pages;
   if (pages.empty() || pages.size() > kAskedPages || pages.size() != wanted.sums.size() ||
       !std::ranges::is_sorted(pages) || pages.back() - pages.front() >= kCheckedPages ||
@@ -198,9 +234,9 @@ void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, Check
       if (!read) return;
       const Candidates pages = bring_forward(*read, wanted.space, sums, log);
       PagesFound found{wanted.vm, as_changes(wanted.space, pages)};
-      // The pages of half a copy are of no known age.
-      const auto shared =
-          !half_copied && (!meta.copying_over || meta.mendable) ? log.match(wanted.log) : std::nullopt;
+      // The pages of half a copy are of no known age, and a hole may have changed any page.
+      const bool can_date = !half_copied && (!meta.copying_over || meta.mendable) && log.holes().empty();
+      const auto shared = can_date ? log.match(wanted.log) : std::nullopt;
       if (shared && *shared >= wanted.applied.number && log.base().number <= applied) {
         Candidates dated = date(*read, wanted.space, log, applied, wanted.applied.number, *shared);
         std::erase_if(dated, [&](const auto& page) { return pages.at(page.first).right(); });

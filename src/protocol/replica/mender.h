@@ -2,6 +2,7 @@
 // page again, and asks the VM's other hosts for each that still fails its sum. The sum names the content, so
 // any host may supply it: one that is behind, half copied or damaged elsewhere too. A page whose sum is
 // lost, or that has since changed, is named by its place in the log that the two hosts share.
+// Before that it asks for the checkpoints that are holes in its log.
 #pragma once
 
 #include "base/lifetime.h"
@@ -15,6 +16,7 @@ class Mender {
  public:
   struct Hooks {
     std::function<void(Bytes changes, std::function<void()> done)> write;
+    std::function<void(const std::vector<Checkpoint>&, std::function<void()> done)> fill_holes;
     std::function<void()> mended;  // Every page has passed. It may destroy the mender.
   };
 
@@ -33,6 +35,9 @@ class Mender {
   void check();
   void pass(uint32_t pages);
   void ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>& recorded);
+  void send_to_others(const PagesWanted& wanted);
+  void fill_holes(std::vector<Checkpoint> found);
+  void note_progress();
 
   Context& context_;
   const ReplicaMeta& meta_;

@@ -16,6 +16,7 @@ Replica::Replica(Context& context, RecoveredReplica recovered)
 
 Replica::Replica(Context& context, const VmRecord& record)
     : context_(context), meta_{record.id, record.name, record.sizes, context.ports.clock.random()} {
+  meta_.end_unknown = context.lost_records && record.member_on(context.self()) != nullptr;
   note(EventKind::replica_created, record.generation);
 }
 
@@ -136,6 +137,7 @@ void Replica::promise(const Fence& fence) {
   if (given_up_by(fence.record)) {
     meta_.stamp = {};
     meta_.copying_over = 0;
+    meta_.end_unknown = false;
     stop_mending();
   }
   grants_.supersede();
@@ -188,8 +190,10 @@ Freshness Replica::freshness() const {
 }
 
 LogShape Replica::shape() const {
-  if (overwritten_ && !takes_log()) return {0, {Position{}}, true, pass_, false, meta_.log_lost};
-  return {committed_, log_.run_ends(), needs_copy(), pass_, filling_, meta_.log_lost};
+  const bool lost = meta_.log_lost || (meta_.mendable && !log_.holes().empty());
+  if (overwritten_ && !takes_log()) return {0, {Position{}}, true, pass_, false, lost, meta_.end_unknown};
+  return {committed_, log_.run_ends(),   needs_copy(),  pass_, filling_,
+          lost,       meta_.end_unknown, intact_after()};
 }
 
 ReplicaStatus Replica::status() const {
@@ -199,6 +203,8 @@ ReplicaStatus Replica::status() const {
   status.proposed = meta_.seating.newcomers;
   status.mending = !whole() && !beyond_mending();
   status.lost_commit = lost_commit_;
+  status.end_unknown = meta_.end_unknown;
+  status.votes = votes();
   return status;
 }
 

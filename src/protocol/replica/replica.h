@@ -79,6 +79,8 @@ class Replica {
   bool given_up_by(const VmRecord& record) const;                    // A forced recovery went on without it.
   Freshness freshness() const;
   LogShape shape() const;
+  // Whether it could bring that log up to its own. One that is damaged has only its log's end to give.
+  bool can_supply(const LogShape& other) const;
   const Log& log() const { return log_; }
   CheckpointNumber committed() const { return committed_; }
   CheckpointNumber applied() const { return applied_; }
@@ -119,6 +121,7 @@ class Replica {
   void tell_holder_shape();
   void ask_for_copy();
   void set_mark(const std::string& why, bool mendable);
+  std::optional<CheckpointNumber> intact_after() const;  // As in LogShape.
   void stop_mending();
   void on_mended();
   void break_off_copy();

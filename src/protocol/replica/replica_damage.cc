@@ -25,15 +25,38 @@ void Replica::keep_mending() {
     context_.ports.store.write_pages(meta_.vm, std::move(changes), track_write());
     when_durable(std::move(done));
   };
+  const auto fill = [this](const std::vector<Checkpoint>& found, std::function<void()> done) {
+    for (const Checkpoint& checkpoint : found) {
+      if (!log_.lacks(checkpoint)) continue;
+      log_.fill_hole(checkpoint);
+      context_.ports.store.fill_hole(meta_.vm, checkpoint, track_write());
+    }
+    when_durable(std::move(done));
+  };
   if (!mender_)
     mender_ = std::make_unique<Mender>(context_, meta_, log_, log_.position(applying_),
-                                       Mender::Hooks{write, [this] { on_mended(); }});
+                                       Mender::Hooks{write, fill, [this] { on_mended(); }});
   mender_->tick();
 }
 
 bool Replica::beyond_mending() const {
   constexpr Duration kLongestPassingError = 1min;
-  return meta_.mendable ? mender_ && mender_->stuck() && mender_->age() > kLongestPassingError : !whole();
+  if (!meta_.mendable) return !whole();
+  // A hole is never read again, so only another host could help.
+  return mender_ && mender_->stuck() && (mender_->age() > kLongestPassingError || !log_.holes().empty());
+}
+
+// After a restart the log may be that of an unfinished copy. That does as well: its sender had every commit.
+std::optional<CheckpointNumber> Replica::intact_after() const {
+  if (overwritten_ || meta_.copying_over != log_.last().number) return std::nullopt;
+  const std::vector<Position> holes = log_.holes();
+  return (holes.empty() ? log_.base() : holes.back()).number;
+}
+
+bool Replica::can_supply(const LogShape& other) const {
+  if (whole()) return true;
+  const auto after = intact_after();
+  return after && !other.needs_copy && log_.match(other) >= after;
 }
 
 void Replica::stop_mending() {

@@ -90,7 +90,7 @@ void Replica::take_stamp(CheckpointNumber adopted) {
   if (!whole()) mixed_until_ = log_.last().number;
   meta_.stamp = meta_.promised;
   meta_.copying_over.reset();
-  meta_.log_lost = false;
+  meta_.log_lost = meta_.end_unknown = false;
   whole_at_.reset();
   doubts_ = {};
   overwritten_ = false;

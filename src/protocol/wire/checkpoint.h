@@ -39,6 +39,8 @@ struct Checkpoint {
   }
 
   bool intact(const ImageSizes& sizes) const;
+  // Damage has taken its body. The position and the checksum still name it.
+  bool is_hole() const { return size() == 0 && checksum != compute_checksum(); }
 };
 
 // The least sizes for which all are intact. Nothing if there are none such.

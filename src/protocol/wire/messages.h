@@ -28,9 +28,12 @@ struct LogShape {
   CheckpointNumber committed = 0;
   std::vector<Position> run_ends;  // The last checkpoint of each generation in it, oldest first.
   bool needs_copy = false;
-  uint64_t pass = 0;     // The latest copy that the replica has begun under its promise.
-  bool filling = false;  // That copy is still under way, and the replica takes the log meanwhile.
-  bool lost = false;     // See ReplicaMeta::log_lost.
+  uint64_t pass = 0;         // The latest copy that the replica has begun under its promise.
+  bool filling = false;      // That copy is still under way, and the replica takes the log meanwhile.
+  bool lost = false;         // See ReplicaMeta::log_lost. It is also set while the log has a hole.
+  bool end_unknown = false;  // See ReplicaMeta.
+  // Of a replica that is not whole: it can still supply the log that it votes with, after this checkpoint.
+  std::optional<CheckpointNumber> intact_after;
 };
 
 // Leases.
@@ -287,6 +290,7 @@ struct PagesWanted {
   std::vector<uint64_t> sums;   // One for each. It is kLostSum if the index is damaged.
   Position applied;             // What the asker's images hold.
   LogShape log;
+  std::vector<Position> holes;  // Checkpoints that it wants, before it asks for any page.
 };
 
 // Those that the sender can read, each as near to its sum as the sender's log brings it.
@@ -297,6 +301,7 @@ struct PagesFound {
   Bytes dated;
   Position first;
   Position last;
+  std::vector<Checkpoint> checkpoints;  // For the asker's holes.
 };
 
 // Finding a VM, and reaching it through another host.

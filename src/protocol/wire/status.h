@@ -149,6 +149,7 @@ struct VmStatus {
   bool drill = false;  // It was restored only to be looked at, and nothing of its reaches an outlet.
   std::optional<bool> unstarted;       // It is a copy that has never been started. 0.5.0 does not say.
   VmId replaces;                       // It is a held copy of this ended VM, whose name it has.
+  uint32_t table_pages = 0;            // What its tables take of each replica, beyond its room for keys.
   std::optional<BackupStatus> backup;  // Nothing unless it is chosen for backups.
   bool worth_backing_up = false;       // It is known to be neither a drill nor half imported.
   std::optional<std::vector<PendingOutput>> pending;  // A holder of 0.5.0 does not say.
@@ -189,6 +190,8 @@ struct ReplicaStatus {
   // Its host's takeover waits for this checkpoint, which was committed and which a quorum lacks.
   CheckpointNumber lost_commit = 0;
   std::optional<KeptLabels> labels;  // Unless its host has a record of the VM that is as new.
+  bool end_unknown = false;          // It may have held more than it vouches for.
+  bool votes = true;                 // Otherwise it drops every request in silence.
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };

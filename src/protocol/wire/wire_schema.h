@@ -8,7 +8,7 @@
 // And wire version 8:
 //   400-419 calls                     420-439 restarts and debts    440-459 rollouts and files
 //   460-479 guests                    480-499 requests and keys     500-519 copies
-//   520-539 backups
+//   520-539 backups                   560-579 damaged replicas
 #pragma once
 
 #include "base/protobuf.h"
@@ -47,7 +47,8 @@ KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages), (294, key_pages));
 KEEL_FIELDS(PageRange, (1, space), (2, first), (3, count));
 KEEL_FIELDS(Checkpoint, (1, position), (2, guest), (3, devices), (4, unpacked_size), (5, checksum));
 KEEL_FIELDS(Route, (1, vm), (2, replica), (3, life), (4, generation));
-KEEL_FIELDS(LogShape, (1, committed), (2, run_ends), (3, needs_copy), (4, pass), (5, filling), (6, lost));
+KEEL_FIELDS(LogShape, (1, committed), (2, run_ends), (3, needs_copy), (4, pass), (5, filling), (6, lost),
+            (560, end_unknown), (561, intact_after));
 KEEL_FIELDS(Freshness, (1, stamp), (2, last), (3, whole));
 KEEL_FIELDS(Renewal, (1, vm), (2, replica), (3, generation));
 KEEL_FIELDS(Terms, (1, length), (2, term));
@@ -93,13 +94,14 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
             (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel),
             (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
-            (352, worth_backing_up), (420, pending), (500, no_calls_since), (520, unstarted),
-            (521, replaces));
+            (352, worth_backing_up), (420, pending), (500, no_calls_since), (520, unstarted), (521, replaces),
+            (560, table_pages));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
             (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
-            (19, proposed), (156, mending), (157, lost_commit), (520, labels));
+            (19, proposed), (156, mending), (157, lost_commit), (520, labels), (560, end_unknown),
+            (561, votes));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
             (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
@@ -137,8 +139,9 @@ KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step));
 KEEL_FIELDS(CopyPages, (1, route), (2, pass), (3, step), (4, changes), (5, as_of));
 KEEL_FIELDS(CopyEnd, (1, route), (2, pass), (3, whole_at));
 KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages));
-KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, applied), (116, log));
-KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last));
+KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, applied), (116, log),
+            (560, holes));
+KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last), (560, checkpoints));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
 KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));  // 150 was a count of forgets.

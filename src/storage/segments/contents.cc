@@ -14,6 +14,17 @@ bool Contents::add(const Record& record, const Extents& body) {
   return true;
 }
 
+bool Contents::fill_hole(VmId vm, const Checkpoint& checkpoint, const Extents& body) {
+  const auto replica = catalog.replicas.find(vm);
+  if (replica == catalog.replicas.end()) return false;
+  std::deque<LogEntry>& log = replica->second.log;
+  const size_t at = checkpoint.position.number - replica->second.applied.number - 1;
+  if (at >= log.size() || log[at].checkpoint.position != checkpoint.position) return false;
+  log[at].checkpoint = checkpoint;
+  replicas.at(vm).bodies.at(at) = body;
+  return true;
+}
+
 void Contents::mark_applied(VmId vm) {
   catalog.replicas.at(vm).mark_applied(1);
   replicas.at(vm).bodies.pop_front();

@@ -21,6 +21,7 @@ struct Contents {
 
   // False, with no change, for a record that cannot follow the ones before.
   [[nodiscard]] bool add(const Record& record, const Extents& body);
+  [[nodiscard]] bool fill_hole(VmId vm, const Checkpoint& checkpoint, const Extents& body);  // Likewise.
   void mark_applied(VmId vm);
 
   // A root for the log from `end` on, as yet without leaves and segments.

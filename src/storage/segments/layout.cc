@@ -76,7 +76,7 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 
 void set(stored::Record& to, const MetaRecord& record) {
   const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost, mendable,
-               run_change, members] = record.meta;
+               run_change, members, end_unknown] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -91,6 +91,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   if (copying_over) meta.set_copying_over(*copying_over);
   meta.set_log_lost(log_lost);
   meta.set_mendable(mendable);
+  meta.set_end_unknown(end_unknown);
   meta.set_run_change_generation(run_change.generation.value);
   meta.set_run_change_revision(run_change.revision);
   meta.set_stopped(run_change.stopped);
@@ -151,7 +152,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            meta.log_lost(),
            meta.mendable(),
            {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()},
-           seats_of(meta.members())},
+           seats_of(meta.members()),
+           meta.end_unknown()},
           meta.key()};
 }
 
@@ -219,6 +221,10 @@ stored::Record to_stored(const Record& record) {
   return stored;
 }
 
+Checkpoint bodiless(const stored::Record::Append& append) {
+  return {position_of(append.position()), {}, {}, append.unpacked_size(), append.checksum()};
+}
+
 std::optional<Record> from_stored(const stored::Record& record) {
   const VmId vm{record.vm()};
   const stored::Record::Append& append = record.append();
@@ -228,10 +234,7 @@ std::optional<Record> from_stored(const stored::Record& record) {
     case stored::Record::kMeta:
       return meta_of(vm, record.meta());
     case stored::Record::kAppend:
-      return AppendRecord{
-          vm,
-          {{position_of(append.position()), {}, {}, append.unpacked_size(), append.checksum()}},
-          append.applied()};
+      return AppendRecord{vm, {bodiless(append)}, append.applied()};
     case stored::Record::kCut:
       return CutRecord{vm, record.cut()};
     case stored::Record::kReset:

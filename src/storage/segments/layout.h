@@ -46,6 +46,7 @@ inline uint64_t witness(std::string_view written) { return hash64(written.substr
 stored::Record to_stored(const Record& record);
 // Nothing for pages, or for a kind that this release does not know.
 std::optional<Record> from_stored(const stored::Record& record);
+Checkpoint bodiless(const stored::Record::Append& append);
 
 using StoredExtents = google::protobuf::RepeatedPtrField<stored::Extent>;
 void add_extents(StoredExtents& to, std::span<const Extent> extents);

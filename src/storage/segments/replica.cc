@@ -11,6 +11,11 @@ Result<Result<T>> for_caller(Result<T> result) {
 
 tl::unexpected<Error> was_removed() { return fail(Errc::not_found, "the replica was removed"); }
 
+void set_body(Writer::Entry& entry, const Checkpoint& checkpoint) {
+  entry.body = {checkpoint.guest, checkpoint.devices};
+  entry.packed = checkpoint.unpacked_size != 0;
+}
+
 }  // namespace
 
 Replica::Replica(const Parts& parts, VmId vm) : parts_(parts), vm_(vm) {
@@ -32,11 +37,7 @@ void Replica::once_removed(Life& life, Done then) {
 void Replica::log(const std::shared_ptr<Life>& life, Record record, Done done) {
   if (life->doomed) return once_removed(*life, std::move(done));
   Writer::Entry entry{.record = to_stored(record), .vault = life->vault, .done = std::move(done)};
-  if (const auto* append = std::get_if<AppendRecord>(&record)) {
-    const Checkpoint& checkpoint = append->entry.checkpoint;
-    entry.body = {checkpoint.guest, checkpoint.devices};
-    entry.packed = checkpoint.unpacked_size != 0;
-  }
+  if (const auto* append = std::get_if<AppendRecord>(&record)) set_body(entry, append->entry.checkpoint);
   entry.enter = [this, vault = life->vault, size = entry.left(),
                  record = std::move(record)](const Extents& body) {
     // A copy compares every page, and most of the log that it drops is likely to be right.
@@ -213,6 +214,20 @@ void Replica::write_pages(Bytes changes, Done done) {
     entry.enter = [this, changes](const Extents& body) {
       held().index->add({.guest = changes}, body);
       held().unswept += changes.size();
+    };
+    parts_.writer.add(vm_, std::move(entry));
+  });
+}
+
+void Replica::fill_hole(const Checkpoint& checkpoint, Done done) {
+  order_.add(Kind::log, [this, life = life_, checkpoint, then = finishing(Kind::log, std::move(done))] {
+    if (life->doomed) return once_removed(*life, then);
+    Writer::Entry entry{.record = to_stored(CutRecord{vm_, UINT64_MAX}), .vault = life->vault, .done = then};
+    *entry.record.mutable_fills() = to_stored(AppendRecord{vm_, {checkpoint}}).append();
+    set_body(entry, checkpoint);
+    entry.enter = [this, checkpoint](const Extents& body) {
+      KEEL_ASSERT(parts_.contents.fill_hole(vm_, checkpoint, body));
+      held().unswept += checkpoint.size();
     };
     parts_.writer.add(vm_, std::move(entry));
   });

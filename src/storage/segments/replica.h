@@ -45,6 +45,7 @@ class Replica {
                  std::function<void(std::vector<uint64_t>)> done);
   void begin_copy(Position start, Done done);
   void write_pages(Bytes changes, Done done);
+  void fill_hole(const Checkpoint& checkpoint, Done done);
   void mend_key();
   // Errc::busy between two checkpoints. `done` must not call the store.
   void take_instant(Callback<Instant> done);

@@ -115,6 +115,10 @@ class SegmentStore final : public DiskStore {
     replica(vm).write_pages(std::move(changes), std::move(done));
   }
 
+  void fill_hole(VmId vm, const Checkpoint& checkpoint, Done done) override {
+    replica(vm).fill_hole(checkpoint, std::move(done));
+  }
+
   uint64_t position() const override { return contents_.catalog.position; }
 
   uint64_t free_bytes() const override {

@@ -1,26 +1,11 @@
 #include "storage/segments/start.h"
 
 #include "storage/format.h"
-#include "storage/segments/survey.h"
+#include "storage/segments/replay.h"
 #include "storage/try.h"
 
 namespace keel::storage::segments {
 namespace {
-
-Result<Checkpoint> load(const Vault& vault, const Unread& unread, const ImageSizes& sizes) {
-  bool unreadable = false;
-  auto bytes = vault.read(unread.body, &unreadable);
-  KEEL_TRY(bytes);
-  if (unreadable) return fail(Errc::corrupt, "the disk cannot read a logged checkpoint");
-  const Bytes body(std::move(*bytes));
-  Checkpoint checkpoint = unread.checkpoint.value_or(Checkpoint::seal({}, body, {}));
-  if (unread.checkpoint && unread.guest_size <= body.size()) {
-    checkpoint.guest = body.slice(0, unread.guest_size);
-    checkpoint.devices = body.slice(unread.guest_size);
-  }
-  if (!checkpoint.intact(sizes)) return fail(Errc::corrupt, "a logged checkpoint fails its checksum");
-  return checkpoint;
-}
 
 // Once the mark covers the log. A twin that could not be read now must not come back at a later start.
 Result<> drop_twins(File& file) {
@@ -92,47 +77,25 @@ class Starter {
     return rewrite(survey_.restored);
   }
 
-  bool in_mended_frame(const Extents& body) const {
-    return std::ranges::any_of(survey_.mended, [&](const FoundFrame& frame) {
-      return std::ranges::any_of(
-          body, [&](const Extent& at) { return at.address - frame.address < frame.bytes.size(); });
-    });
-  }
-
   std::shared_ptr<Index> new_index(const Key& key, const ReplicaMeta& meta,
                                    std::shared_ptr<const Leaves> leaves) const {
     return std::make_shared<Index>(View{std::make_shared<Vault>(survey_.pool.data, survey_.pool.nonces, key),
                                         meta.sizes, std::move(leaves)});
   }
 
-  // Errc::corrupt if the replica is damaged.
-  Result<> replay(VmId vm, CatalogReplica& replica) {
+  Result<Saved> replay(VmId vm, CatalogReplica& replica) {
     const auto key = load_key(files_, replica.images);
     KEEL_TRY(key);
-    if (!*key) return fail(Errc::corrupt, "its key is damaged or missing");
-    const Replay& replay = survey_.replays.at(vm);
-    Held& held = survey_.contents.replicas.at(vm);
-    held.index = new_index(**key, replica.meta, replay.leaves);
-    const auto vault = held.index->vault().with_sure_reads(files_);
-    for (const Unread& unread : replay.committed) {
-      // Only their frames vouch for the pages of a copy.
-      if (!unread.checkpoint && in_mended_frame(unread.body))
-        return fail(Errc::corrupt, "copied pages are damaged");
-      const auto checkpoint = load(*vault, unread, replica.meta.sizes);
-      KEEL_TRY(checkpoint);
-      held.index->add(*checkpoint, unread.body);
-      held.unswept += checkpoint->size();
+    if (!*key) {
+      replica.damage = "its key is damaged or missing";
+      return Saved::nothing;
     }
-    for (size_t at = 0; at < replica.log.size(); ++at) {
-      auto checkpoint = load(*vault, replay.logged[at], replica.meta.sizes);
-      KEEL_TRY(checkpoint);
-      replica.log[at].checkpoint = std::move(*checkpoint);
-    }
-    return {};
+    survey_.contents.replicas.at(vm).index = new_index(**key, replica.meta, survey_.replays.at(vm).leaves);
+    return segments::replay(files_, survey_, vm);
   }
 
   Result<> replay_all() {
-    std::map<VmId, Result<>> results;
+    std::map<VmId, Result<Saved>> results;
     std::vector<Workers::Task> tasks;
     tasks.reserve(catalog().replicas.size());
     for (auto& entry : catalog().replicas) {
@@ -141,9 +104,8 @@ class Starter {
     }
     workers_.run_now(tasks);
     for (const auto& [vm, result] : results) {
-      if (result) continue;
-      if (result.error().code != Errc::corrupt) return result;
-      catalog().replicas.at(vm).damage = result.error().message;
+      KEEL_TRY(result);
+      saved_[vm] = *result;
     }
     return {};
   }
@@ -154,13 +116,11 @@ class Starter {
            std::ranges::any_of(catalog().replicas, damaged);
   }
 
-  bool keeps_its_log(VmId vm) {
-    const auto replica = catalog().replicas.find(vm);
-    return survey_.damage.empty() && replica != catalog().replicas.end() && replica->second.damage.empty();
-  }
+  bool keeps_its_log(VmId vm) { return saved_[vm] >= Saved::holed; }
 
   Result<> record_damage() {
     for (auto& [vm, replica] : catalog().replicas) {
+      if (saved_[vm] == Saved::holed) record_holes(vm, replica);
       if (!keeps_its_log(vm)) KEEL_TRY(drop_log(vm, replica));
     }
     KEEL_TRY(rewrite(survey_.mended));  // The root will look for their heads.
@@ -172,22 +132,41 @@ class Starter {
     return replace_root();
   }
 
-  // The replica keeps its votes, and the root's pages for a copy to compare with its source.
+  // The next start must stop short of the first hole too, whatever was applied before.
+  void record_holes(VmId vm, CatalogReplica& replica) {
+    const size_t first = survey_.replays.at(vm).logged.front().record;
+    for (stored::Record& record : std::span(survey_.records).subspan(first)) {
+      if (record.vm() == vm.value && record.append().applied() > replica.applied.number)
+        record.mutable_append()->set_applied(replica.applied.number);
+    }
+    replica.meta.copying_over = replica.last();
+    replica.meta.mendable = true;
+    survey_.records.push_back(to_stored(MetaRecord{replica.meta, replica.images}));
+  }
+
+  // The replica keeps its votes, the root's pages for a copy to compare with its source, and any tail of its
+  // log, which a takeover may need.
   Result<> drop_log(VmId vm, CatalogReplica& replica) {
     if (!replica.meta.copying_over) replica.meta.copying_over = replica.last();
     replica.meta.log_lost = true;
     replica.meta.mendable = false;
-    replica.log.clear();
+    replica.meta.end_unknown = replica.meta.end_unknown || !survey_.damage.empty();
     replica.committed = replica.mixed_until = replica.applied.number;
     auto key = load_key(files_, replica.images);
     KEEL_TRY(key);
+    Held& held = survey_.contents.replicas.at(vm);
+    if (!*key || saved_[vm] == Saved::nothing) {
+      replica.log.clear();
+      held.bodies.clear();
+    }
     Replay& replay = survey_.replays.at(vm);
     if (!*key) {
       replica.images = settings_.new_key_id(key->emplace(settings_.new_key()), survey_.pool.format);
       KEEL_TRY(save_key(files_, replica.images, **key));
       replay = {};
     }
-    survey_.contents.replicas.at(vm) = {new_index(**key, replica.meta, replay.leaves)};
+    held.index = new_index(**key, replica.meta, replay.leaves);
+    held.unswept = 0;
     return {};
   }
 
@@ -238,7 +217,8 @@ class Starter {
   const Settings& settings_;
   const uint64_t random_;
   Survey survey_;
-  stored::Root root_;  // As last written.
+  std::map<VmId, Saved> saved_;  // Nothing, of a replica that was not replayed.
+  stored::Root root_;            // As last written.
   uint64_t salt_ = 0;
 };
 

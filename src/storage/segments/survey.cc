@@ -164,14 +164,25 @@ class Surveyor {
     }
   }
 
+  bool fill_hole(VmId vm, const Unread& unread) {
+    if (!survey_.contents.fill_hole(vm, *unread.checkpoint, unread.body)) return false;
+    std::deque<Unread>& logged = survey_.replays.at(vm).logged;
+    logged.at(unread.checkpoint->position.number - logged.front().checkpoint->position.number) = unread;
+    return true;
+  }
+
   bool add(const stored::Record& stored) {
     const VmId vm{stored.vm()};
     const Extents body = extents_of(stored.body());
     if (!in_place(stored.body())) return false;
+    const size_t index = survey_.records.size();
     survey_.records.push_back(stored);
+    if (stored.has_fills())
+      return fill_hole(vm, {bodiless(stored.fills()), stored.fills().guest_size(), body, index});
     if (stored.has_pages()) {
       const auto replay = survey_.replays.find(vm);
-      if (replay != survey_.replays.end()) replay->second.committed.push_back({.body = body});
+      if (replay != survey_.replays.end())
+        replay->second.committed.push_back({.body = body, .record = index});
       return replay != survey_.replays.end();
     }
     const auto record = from_stored(stored);
@@ -182,9 +193,14 @@ class Surveyor {
       survey_.replays.erase(vm);
       return true;
     }
-    std::deque<Unread>& logged = survey_.replays[vm].logged;
+    Replay& replay = survey_.replays[vm];
+    std::deque<Unread>& logged = replay.logged;
+    if (const auto* reset = std::get_if<ResetRecord>(&*record)) {
+      replay.base = reset->applied;
+      replay.before_base = replay.committed.size();
+    }
     if (const auto* append = std::get_if<AppendRecord>(&*record)) {
-      logged.push_back({append->entry.checkpoint, stored.append().guest_size(), body});
+      logged.push_back({append->entry.checkpoint, stored.append().guest_size(), body, index});
       commit(vm, append->applied);
     }
     logged.resize(survey_.contents.replicas.at(vm).bodies.size());

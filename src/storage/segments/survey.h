@@ -10,12 +10,16 @@ struct Unread {
   std::optional<Checkpoint> checkpoint;
   uint64_t guest_size = 0;
   Extents body;
+  size_t record = 0;  // Where Survey::records has the one that names the body.
 };
 
 struct Replay {
   std::shared_ptr<const Leaves> leaves = std::make_shared<Leaves>();
   std::vector<Unread> committed;  // To enter into the index, in order.
   std::deque<Unread> logged;      // One for each checkpoint of the catalog's log.
+  // The log last began anew after `base`, when `committed` had this many.
+  Position base;
+  size_t before_base = 0;
 };
 
 struct FoundFrame {

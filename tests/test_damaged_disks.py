@@ -1,4 +1,4 @@
-"""Known issues with disks that are old, damaged or missing."""
+"""Disks that are old, damaged or missing."""
 
 import os
 import shutil
@@ -10,7 +10,6 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.cluster import run
-from open_bugs import open_bug
 
 pytestmark = pytest.mark.network_faults
 MEMBERS = ["h1", "h2", "h3"]
@@ -33,6 +32,10 @@ def next_count(cluster):
     """Of the VM `counter`, or None if that stays paused."""
     with suppress(TimeoutError):
         return int(cluster.send("counter", "count", timeout=RESUME_S))
+
+
+def await_pause_for_damage(cluster):
+    cluster.wait_for_vm("counter", lambda vm: "damage has destroyed" in (vm["reason"] or ""))
 
 
 def destroy_log(cluster, host):
@@ -87,7 +90,28 @@ def test_an_old_disk_and_a_destroyed_log_undo_no_commit(start_cluster):
         assert next_count(cluster) is not None
 
 
-@open_bug("a host that starts with one bad bit in its recent log drops all that follows", race=True)
+def test_an_old_disk_and_a_few_bad_blocks_undo_no_commit(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, lease_members=1)
+    cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
+    cluster.send("counter", "count")
+    cluster.dev("kill", "h3", "lease-store")
+    snapshot = cluster.dev("snapshot", "h1")["snapshot"]
+    log = data_of(cluster, "h2") / "data"
+    before = log.read_bytes()
+    confirmed = [int(cluster.send("counter", "count", via=["h1"])) for _ in range(5)][-1]
+    cluster.dev("kill", "h1", "h2")
+    cluster.dev("kill", "h1", restore=snapshot)
+    with open(log, "r+b") as file:
+        new = [at for at in range(0, len(before), BLOCK) if file.read(BLOCK) != before[at:at + BLOCK]]
+        for at in new:  # About five.
+            file.seek(at)
+            file.write(bytes(BLOCK))
+    heal(cluster)
+    await_pause_for_damage(cluster)
+    cluster.recover("counter")
+    assert next_count(cluster) == confirmed - 4
+
+
 def test_bad_bits_in_different_checkpoints_of_two_logs_cost_no_commit(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, lease_members=1)
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
