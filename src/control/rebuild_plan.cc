@@ -23,6 +23,7 @@ struct Traces {
   std::optional<VmRecord> record;  // The latest of them.
   std::vector<Found> replicas;
   std::vector<Found> witnesses;  // Those, and the VM's replicas that hold no data yet.
+  std::vector<Seat> staying;     // Not empty if the members are to be as they were.
 };
 
 // Of records that do not know of each other, the one with the higher generation was made after a rebuild,
@@ -56,6 +57,13 @@ void keep_latest_vm(Traces& traces) {
     std::erase_if(*some, [&](const Found& each) { return each.replica->vm != latest; });
 }
 
+const ReplicaStatus& with_latest_roster(const std::vector<Found>& all) {
+  const auto age = [](const Found& each) {
+    return std::pair(each.replica->roster, each.replica->members.size());
+  };
+  return *std::ranges::max(all, {}, age).replica;
+}
+
 // Whether the freshest replica is shown to have every commit: if a majority of the latest members are there,
 // nothing can have been committed or changed without one of them. Nothing if the hosts are too old to say.
 std::optional<bool> include_a_majority(const std::vector<Found>& all) {
@@ -65,9 +73,7 @@ std::optional<bool> include_a_majority(const std::vector<Found>& all) {
     };
     return 2 * std::ranges::count_if(seats, found) > std::ssize(seats);
   };
-  const ReplicaStatus& latest = *std::ranges::max(all, {}, [](const Found& each) {
-                                   return std::pair(each.replica->roster, each.replica->members.size());
-                                 }).replica;
+  const ReplicaStatus& latest = with_latest_roster(all);
   if (latest.members.empty()) return std::nullopt;
   // A swap that they know only as a proposal may have landed.
   const auto leaves_them_most = [&](const Found& each) {
@@ -86,10 +92,33 @@ std::optional<bool> include_a_majority(const std::vector<Found>& all) {
 
 // A takeover would wait for a damaged replica that is the freshest. But a majority that is whole and not
 // suspect has every commit, which is known only until the rebuild makes suspects of all.
-void prefer_sound_majority(std::vector<Found>& replicas, std::vector<Found> witnesses) {
+bool prefer_sound_majority(std::vector<Found>& replicas, std::vector<Found> witnesses) {
   std::erase_if(witnesses, [](const Found& each) { return each.replica->copying || each.replica->suspect; });
-  if (!witnesses.empty() && include_a_majority(witnesses).value_or(false))
-    std::ranges::stable_partition(replicas, [](const Found& each) { return !each.replica->copying; });
+  if (witnesses.empty() || !include_a_majority(witnesses).value_or(false)) return false;
+  std::ranges::stable_partition(replicas, [](const Found& each) { return !each.replica->copying; });
+  return true;
+}
+
+// Among suspects, no pair will do if a member is damaged. Without it an old disk could undo commits, and with
+// it a sound replica would lose its vote. So all three keep their seats, if it is certain who they are.
+std::vector<Seat> members_beside_damage(const Traces& traces) {
+  if (traces.replicas.empty()) return {};
+  const ReplicaStatus& latest = with_latest_roster(traces.witnesses);
+  size_t found = 0;
+  bool any_damaged = false;
+  for (const auto& [host, replica] : traces.witnesses) {
+    if (replica->roster == latest.roster && !replica->proposed.empty()) return {};
+    const auto seat = std::ranges::find(latest.members, host, &Seat::host);
+    const bool damaged = replica->copying || replica->end_unknown;
+    if (seat != latest.members.end() && seat->replica != kNoReplica &&
+        (replica->end_unknown || seat->replica == replica->id)) {
+      ++found;
+      any_damaged = any_damaged || damaged;
+    } else if (replica == traces.replicas.front().replica) {
+      return {};
+    }
+  }
+  return any_damaged && found == kReplicas ? latest.members : std::vector<Seat>{};
 }
 
 // The nearest to that for older hosts: another followed the same holder under the same roster, if it has one.
@@ -135,7 +164,8 @@ struct Planner {
     const Generation generation{highest.value + kGenerationLeap};
     plan.floor = std::max(plan.floor, generation);
     keep_latest_vm(traces);
-    prefer_sound_majority(traces.replicas, traces.witnesses);
+    if (!prefer_sound_majority(traces.replicas, traces.witnesses))
+      traces.staying = members_beside_damage(traces);
     if (traces.replicas.empty() && !(traces.record && traces.record->goal.deleted)) {
       // A host that was left out may have all of it. It would obey a tombstone, and a missing record deletes
       // nothing.
@@ -184,13 +214,16 @@ struct Planner {
         return;
       const std::string& domain = options.domains.contains(host) ? options.domains.at(host) : rack->second;
       if (!used.insert(domain).second && !on_any_rack) return;
-      record.members.push_back({host, replica, record.members.size() == kReplicas - 1});
+      record.members.push_back(
+          {host, replica, replica == kNoReplica && record.members.size() == kReplicas - 1});
       record.goal.hosts.push_back(host);
     };
     // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
     const bool complete =
         include_a_majority(traces.witnesses)
             .value_or(racks_without_data(traces.replicas) < 2 || include_a_pair(traces.replicas));
+    for (const Seat& member : complete ? traces.staying : std::vector<Seat>{})
+      seat(member.host, member.replica, true);
     // Repair parts two of one rack or site later.
     for (const bool on_any_rack : {false, true}) {
       for (const auto& [host, replica] : traces.replicas) {

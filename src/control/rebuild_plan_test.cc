@@ -65,7 +65,8 @@ TEST(RebuildPlan, ADamagedLongestLogLosesItsVoteOnlyToATrustedMajority) {
     const auto plan = plan_rebuild({}, racks, reports, {});
     const VmRecord record = parse_record(plan.value().writes.at(0).value, 1).value();
     EXPECT_EQ(record.has_member({"a"}, {2}), suspect);
-    EXPECT_EQ(record.has_member({"c"}, {4}), !suspect);
+    EXPECT_TRUE(record.has_member({"b"}, {3}) && record.has_member({"c"}, {4}));
+    EXPECT_EQ(std::ranges::count_if(record.members, &Member::out), suspect ? 0 : 1);
   }
 }
 
