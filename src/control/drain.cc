@@ -122,7 +122,7 @@ Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
       if (!goal) progress.stuck.push_back(goal.error().message);
       if (goal && *goal != vm->goal) propose({vm, *goal}, placer, drain.handovers);
     } else if (for_removal && at_rest(*vm)) {
-      const auto other = placer.replacement(layout_of(*vm, vm->goal), host);
+      const auto other = placer.replacement(placer.layout_of(*vm, vm->goal), host);
       if (!other) progress.stuck.push_back(fmt::format("{}: {}", vm->name, other.error().message));
     }
   }

@@ -102,7 +102,7 @@ Result<Goal> move_goal(const Fleet& fleet, const Placer& placer, const VmRecord&
   if (const HostId* joining = joining_host(vm)) {
     return fail(Errc::conflict, "{} is copying a replica to {}; try again after that", vm.name, *joining);
   }
-  if (auto room = placer.check_primary(vm.sizes, *to); !room) return pass_on(room);
+  if (auto room = placer.check_primary(placer.sizes_of(vm), *to); !room) return pass_on(room);
   return with_primary(with_replica_moved(vm.goal, displaced_by(fleet, vm, *to), *to), *to);
 }
 
@@ -118,8 +118,8 @@ Goal abandoned_goal(const VmRecord& vm) {
 }
 
 void propose(GoalChange change, Placer& placer, std::vector<GoalChange>& changes) {
-  placer.remove(layout_of(*change.vm, change.vm->goal));
-  placer.add(layout_of(*change.vm, change.goal));
+  placer.remove(placer.layout_of(*change.vm, change.vm->goal));
+  placer.add(placer.layout_of(*change.vm, change.goal));
   changes.push_back(std::move(change));
 }
 

@@ -42,8 +42,17 @@ std::vector<const FleetHost*> ring_order(const Fleet& fleet) {
 
 }  // namespace
 
-Layout layout_of(const VmRecord& vm, const Goal& goal) {
-  return {vm.sizes, goal.primary.value_or(vm.holder), goal.hosts, goal.prefer_site};
+ImageSizes Placer::sizes_of(const VmRecord& vm) const {
+  ImageSizes sizes = vm.sizes;
+  // In whole MiB, as capacities are, so that a few entries cost a VM no place that it fits exactly.
+  constexpr uint32_t kMibPages = MiB / kPageSize;
+  if (const VmStatus* status = fleet_->status(vm))
+    sizes.key_pages += status->table_pages / kMibPages * kMibPages;
+  return sizes;
+}
+
+Layout Placer::layout_of(const VmRecord& vm, const Goal& goal) const {
+  return {sizes_of(vm), goal.primary.value_or(vm.holder), goal.hosts, goal.prefer_site};
 }
 
 // Images are sparse and counted at their full size, so the report guards only against other users of the
@@ -66,7 +75,7 @@ bool Placer::Host::has_memory_to_back(ImageSizes sizes, size_t primary_domain) c
                              info->record.memory_bytes);
 }
 
-Placer::Placer(const Fleet& fleet) : sites_(fleet.sites()) {
+Placer::Placer(const Fleet& fleet) : fleet_(&fleet), sites_(fleet.sites()) {
   std::map<std::string, size_t> places;
   const auto place_of = [&](const std::string& name) {
     return places.try_emplace(name, places.size()).first->second;
@@ -80,8 +89,9 @@ Placer::Placer(const Fleet& fleet) : sites_(fleet.sites()) {
   for (Host& host : ring_) host.standby.resize(places.size());
   for (const auto& vm : fleet.vms) {
     if (vm->goal.deleted) continue;
-    add(layout_of(*vm, vm->goal));
-    for (const Spare& spare : vm->goal.spares) count(spare, vm->sizes, 1);
+    const Layout layout = layout_of(*vm, vm->goal);
+    add(layout);
+    for (const Spare& spare : vm->goal.spares) count(spare, layout.sizes, 1);
   }
 }
 
@@ -157,8 +167,8 @@ bool Placer::can_replace(const Layout& layout, const HostId& leaving, const Host
 }
 
 std::vector<Spare> Placer::choose_spares(const VmRecord& vm, const std::function<bool(const HostId&)>& keep) {
-  for (const Spare& spare : vm.goal.spares) count(spare, vm.sizes, -1);
   const Layout layout = layout_of(vm, vm.goal);
+  for (const Spare& spare : vm.goal.spares) count(spare, layout.sizes, -1);
   std::vector<Spare> spares;
   for (const HostId& name : vm.goal.hosts) {
     const Host* seat = find(name);
@@ -166,14 +176,15 @@ std::vector<Spare> Placer::choose_spares(const VmRecord& vm, const std::function
     if (seat == nullptr || others.empty()) continue;
     const auto could = [&](const Host& host) {
       const int64_t disk =
-          host.disk + host.standby[called_for(host, *seat)].spare_disk + footprint_of(vm.sizes);
-      return &host != seat && can_join(host, vm.sizes, others) &&
+          host.disk + host.standby[called_for(host, *seat)].spare_disk + footprint_of(layout.sizes);
+      return &host != seat && can_join(host, layout.sizes, others) &&
              std::cmp_less_equal(disk, host.info->record.disk_bytes);
     };
     // One in the same domain is lost with it. The hash spreads a host's replicas over its neighbours.
     const auto cost = [&](const Host& host) {
       return std::tuple(site_cost(host, layout, others).first, host.domain == seat->domain,
-                        host.rack == seat->rack, !host.has_memory_to_back(vm.sizes, others.front()->domain),
+                        host.rack == seat->rack,
+                        !host.has_memory_to_back(layout.sizes, others.front()->domain),
                         overreach(host, others), hash64(host.name().value, vm.id.value));
     };
     const auto old = std::ranges::find(vm.goal.spares, name, &Spare::seat);
@@ -184,7 +195,7 @@ std::vector<Spare> Placer::choose_spares(const VmRecord& vm, const std::function
         if (could(host) && (best == nullptr || cost(host) < cost(*best))) best = &host;
       }
     }
-    if (best != nullptr) count(spares.emplace_back(Spare{name, best->name()}), vm.sizes, 1);
+    if (best != nullptr) count(spares.emplace_back(Spare{name, best->name()}), layout.sizes, 1);
   }
   return spares;
 }

@@ -16,8 +16,6 @@ struct Layout {
   std::string prefer_site;
 };
 
-Layout layout_of(const VmRecord& vm, const Goal& goal);
-
 // Hosts stand in a ring that interleaves the sites and racks, and a VM's hosts lie within this distance of
 // each other where there is room. So a host has about twice this many peers, however large the fleet.
 inline constexpr size_t kReach = 4;
@@ -27,6 +25,10 @@ inline constexpr size_t kReach = 4;
 class Placer {
  public:
   explicit Placer(const Fleet& fleet);  // Counts each of its VMs.
+
+  // A VM's tables have no declared size, so what they take now counts like more room for keys.
+  ImageSizes sizes_of(const VmRecord& vm) const;
+  Layout layout_of(const VmRecord& vm, const Goal& goal) const;
 
   void add(const Layout& layout) { count(layout, 1); }
   void remove(const Layout& layout) { count(layout, -1); }
@@ -97,6 +99,7 @@ class Placer {
                           const std::set<HostId>& except = {}) const;
   tl::unexpected<Error> why_full(ImageSizes sizes) const;
 
+  const Fleet* fleet_;
   Sites sites_;
   std::vector<Host> ring_;
   std::map<HostId, size_t> index_;

@@ -31,6 +31,19 @@ TEST(Placer, GivesNoHostMoreReplicasThanItHasDescriptorsFor) {
   EXPECT_EQ(fleet.range(&Placer::replicas).first, 2);
 }
 
+TEST(Placer, CountsWhatAVmsTablesTake) {
+  TestFleet cluster(4, 3, 1024 * GiB, 100 * MiB);
+  cluster.hosts.at(host(3)).disk_bytes = 50 * MiB;
+  const VmRecord& vm = cluster.add(1, 0, 2);
+  for (const uint32_t tables_mib : {0, 80}) {
+    Fleet fleet = cluster.view();
+    fleet.hosts.at(vm.holder).report->vms.at(0).table_pages = tables_mib * MiB / kPageSize;
+    const Placer placer(fleet);
+    EXPECT_EQ(placer.place(sizes_mib(16)).has_value(), tables_mib == 0);
+    EXPECT_EQ(placer.replacement(placer.layout_of(vm, vm.goal), host(0)).has_value(), tables_mib == 0);
+  }
+}
+
 TEST(Placer, SpreadsAHostsVmsOverItsPeers) {
   TestFleet fleet(200, 10);
   ASSERT_TRUE(fleet.fill(4000));

@@ -142,7 +142,7 @@ class Planner::Look {
     }
     std::set<HostId>& tried = memory_.out_of_reach_[vm->id];
     tried.insert(replica->host);
-    const Layout layout = layout_of(*vm, vm->goal);
+    const Layout layout = placer_.layout_of(*vm, vm->goal);
     if (!placer_.replacement(layout, replica->host, tried)) tried.clear();  // Each has had its turn.
     const auto other = placer_.replacement(layout, replica->host, tried);
     if (!other) return false;
@@ -162,7 +162,7 @@ class Planner::Look {
     if (lost == status.replicas.end()) return false;
     Goal goal = with_replica_moved(vm->goal, seat, stand_in);
     // Without a host to call, the seat is better left for its owner to return to.
-    if (!placer_.replacement(layout_of(*vm, goal), lost->host)) return false;
+    if (!placer_.replacement(placer_.layout_of(*vm, goal), lost->host)) return false;
     change(vm, std::move(goal), fmt::format("keeping {}: {} is away too", stand_in, lost->host));
     VmRecord kept = *vm;
     kept.goal = plan_.changes.back().goal;
@@ -199,7 +199,7 @@ class Planner::Look {
                                                  : to_string(mode(host)));
       if (vm->members.size() >= kReplicas) {
         change(vm, abandoned_goal(*vm), "giving up: " + why);
-      } else if (const auto other = placer_.replacement(layout_of(*vm, vm->goal), host)) {
+      } else if (const auto other = placer_.replacement(placer_.layout_of(*vm, vm->goal), host)) {
         change(vm, with_replica_moved(vm->goal, host, *other), fmt::format("using {}: {}", *other, why));
       }
       return true;
@@ -235,7 +235,7 @@ class Planner::Look {
     const VmRecord& vm = *need.vm;
     if (!vm.goal.stand_in) return false;
     const auto& [seat, host] = *vm.goal.stand_in;
-    if (need.leaving == seat ? !placer_.can_replace(layout_of(vm, vm.goal), seat, host)
+    if (need.leaving == seat ? !placer_.can_replace(placer_.layout_of(vm, vm.goal), seat, host)
                              : !vm.stand_in_has_seat_of(seat))
       return false;
     change(need.vm, with_replica_moved(vm.goal, seat, host), fmt::format("keeping {}: {}", host, need.why));
@@ -270,7 +270,7 @@ class Planner::Look {
 
   void start_copy(const Need& need) {
     if (!may_copy_from(need.vm->holder)) return;
-    if (const auto to = placer_.replacement(layout_of(*need.vm, need.vm->goal), need.leaving))
+    if (const auto to = placer_.replacement(placer_.layout_of(*need.vm, need.vm->goal), need.leaving))
       copy_to(*to, need);
   }
 
@@ -286,7 +286,7 @@ class Planner::Look {
   // turn.
   bool spread_over_sites(const Vm& vm) {
     if (!fleet_.status(*vm)->fully_protected || !may_copy_from(vm->holder)) return false;
-    const Layout layout = layout_of(*vm, vm->goal);
+    const Layout layout = placer_.layout_of(*vm, vm->goal);
     return std::ranges::any_of(vm->goal.hosts, [&](const HostId& host) {
       const auto to = host == vm->holder ? std::nullopt : placer_.in_further_site(layout, host);
       return to && copy_to(*to, {vm, host, fmt::format("{} shares a site with another replica", host)});

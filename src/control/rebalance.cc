@@ -14,7 +14,7 @@ bool leaves_its_site(const Fleet& fleet, const VmRecord& vm, const HostId& from,
 
 // A hand-over to its backup in the site that it prefers, or if it has none there, a copy that makes one.
 std::optional<GoalChange> step_to_preferred_site(const Fleet& fleet, const Vm& vm, const Placer& placer) {
-  const Layout layout = layout_of(*vm, vm->goal);
+  const Layout layout = placer.layout_of(*vm, vm->goal);
   const auto preferred = [&](const HostId& name) { return fleet.is_preferred(*vm, name); };
   const auto could_run_it = [&](const HostId& name) {
     const FleetHost* host = fleet.host(name);
@@ -28,7 +28,7 @@ std::optional<GoalChange> step_to_preferred_site(const Fleet& fleet, const Vm& v
     }
     if (backup == vm->holder || std::ranges::any_of(vm->goal.hosts, preferred)) continue;
     const Result<HostId> to = placer.replacement(layout, backup);
-    if (to && could_run_it(*to) && placer.check_primary(vm->sizes, *to)) {
+    if (to && could_run_it(*to) && placer.check_primary(layout.sizes, *to)) {
       return GoalChange{vm, with_replica_moved(vm->goal, backup, *to),
                         fmt::format("copying to {}: it prefers {}", *to, layout.prefer_site)};
     }
@@ -44,7 +44,7 @@ std::optional<GoalChange> best_handover(const Fleet& fleet, const std::vector<Vm
   for (const Vm& vm : vms) {
     if (vm->member_on(to) == nullptr || placer.primaries(vm->holder) <= most) continue;
     if (leaves_its_site(fleet, *vm, vm->holder, to)) continue;
-    if (!placer.can_promote(layout_of(*vm, vm->goal), to) || fleet.would_return(*vm, to)) continue;
+    if (!placer.can_promote(placer.layout_of(*vm, vm->goal), to) || fleet.would_return(*vm, to)) continue;
     most = placer.primaries(vm->holder);
     best = {vm, with_primary(vm->goal, to), fmt::format("rebalancing from {} to {}", vm->holder, to)};
   }
@@ -60,7 +60,7 @@ std::optional<GoalChange> best_copy(const Fleet& fleet, const std::vector<Vm>& v
     for (const HostId& from : vm->goal.hosts) {
       if (from == vm->holder || placer.replicas(from) <= most || leaves_its_site(fleet, *vm, from, to))
         continue;
-      if (!placer.suits(layout_of(*vm, vm->goal), from, to)) continue;
+      if (!placer.suits(placer.layout_of(*vm, vm->goal), from, to)) continue;
       most = placer.replicas(from);
       best = {vm, with_replica_moved(vm->goal, from, to),
               fmt::format("rebalancing a replica from {} to {}", from, to)};

@@ -420,6 +420,10 @@ void Primary::describe(VmStatus& status) const {
   if (serves_http()) status.places = static_cast<uint32_t>(places().count());
   if (!state.exit) status.old_kernel = old_kernel_;
   if (!state.exit) status.first_kernel = old_kernel_ == false || !serves_http() ? false : first_kernel_;
+  for (const auto& [name, marks] : state.tables) {
+    if (name != device::TableName::keys)
+      status.table_pages += (marks.end - marks.begin) / kPageSize + marks.buckets;
+  }
   status.owed_swaps = debts_.count();
   status.held = debts_.holds_program() && group_.record().goal.run;
   status.exit = state.exit;

@@ -1,0 +1,14 @@
+# Placement did not count the tables of calls
+
+**Found by** a model, as a cost of [keeping calls' keys in tables](a-key-was-forgotten-after-1024-calls.md).
+
+**How it showed.** A host was given replicas up to its capacity, though each of those it had could hold 3.5 GiB more than was counted.
+
+**Cause.** The placer knew only the sizes in a VM's record, and the tables have none.
+
+**Fix.** A primary reports what its tables take, and the placer counts that for each replica, spare and move.
+To set the whole 3.5 GiB aside would have refused most small VMs for room that they never use.
+
+**Cost, and what is left.** Tables can grow after a VM is placed, and count as empty while it has no primary. A host whose disk is full takes no replica in any case.
+
+**Test.** `Placer.CountsWhatAVmsTablesTake`.
