@@ -424,3 +424,17 @@ def test_a_replica_that_does_not_vote_is_not_said_to_have_taken_a_stale_write(st
     with pytest.raises(CommandFailed) as failure:
         cluster.keel("replica", "stale-write", "teller")
     assert failure.value.code == 4
+
+
+def test_a_host_that_has_just_rebooted_is_not_said_to_take_a_stale_write(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3)
+    cluster.create_vm("teller", hosts=MEMBERS)
+    cluster.dev("slow-net", "h3", delay_ms=50)  # It lengthens the time before h3 knows its promise.
+    for _ in range(3):
+        cluster.wait_until_protected("teller")
+        cluster.dev("reboot", "h3")
+        for _ in range(15):
+            try:
+                cluster.keel("replica", "stale-write", "teller", host="h3")
+            except CommandFailed as unasked:
+                assert '"refused"' not in unasked.output

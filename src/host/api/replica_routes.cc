@@ -95,8 +95,12 @@ void offer_stale_write(const Services& services, const Exchange& exchange) {
         fail(Errc::invalid, "the replica has promised generation {}; offer a lower one", before->promised));
   }
   // It then drops every write, and answers none.
-  if (const std::string trouble = services.node.report().trouble; !trouble.empty())
-    return exchange.refuse(fail(Errc::unavailable, "{} does not vote: {}", services.config.name, trouble));
+  if (!before->votes) {
+    const std::string trouble = services.node.report().trouble;
+    return exchange.refuse(
+        fail(Errc::unavailable, "{} does not vote: {}", services.config.name,
+             trouble.empty() ? "it has restarted, and has yet to read the VM's record" : trouble));
+  }
   std::optional<Refusal> refusal;
   services.addresses.catch_answers([&](const Message& answer) {
     if (const auto* refused = std::get_if<Refusal>(&answer)) refusal = *refused;
