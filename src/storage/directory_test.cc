@@ -5,6 +5,8 @@
 #include <linux/filter.h>
 #include <linux/magic.h>
 #include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -211,6 +213,43 @@ TEST_F(Directory, BlocksThatWereReservedBeforeARestartCanBeWrittenOnAFullVolume)
     for (const uint64_t partly_in_the_hole : {MiB - kBlockSize, 2 * MiB - kBlockSize})
       EXPECT_FALSE(file->write(partly_in_the_hole, blocks));
   }).join();
+}
+
+// The volume is mounted only for this process, and goes with it.
+class DirectoryOnXfs : public Directory {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(shell("mkdir made && truncate -s 300M image && /sbin/mkfs.xfs -q image"));
+    if (unshare(CLONE_NEWNS) != 0 || !shell("mount --make-rprivate / && mount -o loop image made"))
+      GTEST_SKIP() << "mounting XFS takes root and a loop device";
+  }
+
+  void TearDown() override {
+    opened.store.reset();
+    umount2(path.parent_path().c_str(), MNT_DETACH);
+  }
+
+  bool shell(std::string_view command) const {
+    // NOLINTNEXTLINE: the commands are the test's own.
+    return std::system(fmt::format("cd '{}' && {}", root.native(), command).c_str()) == 0;
+  }
+};
+
+TEST_F(DirectoryOnXfs, AStoreStartsAndCommitsOnAFullVolumeBesideACopyThatSharesItsBlocks) {
+  options.settings = {};
+  open();
+  create();
+  commit(filling(1, 0, 2, 'a'));
+  run_until([&] { return fs::exists(path / "room-for-start"); });
+  opened.store.reset();
+  ASSERT_TRUE(shell("cp -r --reflink=always made/data made/copy"));
+  for (const size_t size : {size_t{MiB}, kBlockSize}) {
+    const std::string piece(size, 'f');
+    for (std::ofstream filler(root / "made/filler", std::ios::app); filler;) filler << piece << std::flush;
+  }
+  open();
+  ASSERT_EQ(last_of(opened.recovered.replicas.at(0)), 1);
+  wait([&](auto done) { opened.store->append(kVm, filling(2, 0, 2, 'b'), done); });
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -569,15 +568,6 @@ TEST_F(StoreTest, ACopyThatSharesItsBlocksStopsNeitherASmallReplicaNorARemoval) 
 }
 
 // A known issue, and so expected to fail.
-TEST_F(StoreTest, AStoreOpensOnAFullVolumeBesideACopyThatSharesItsBlocks) {
-  ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
-  close();
-  const std::vector<std::string> names = files->list().value();
-  for (const std::string& name : names) files->share_blocks(name, 0);
-  const Result<> opened = try_open();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opened) << opened.error().message, "write: No space left on device");
-}
-
 TEST_F(StoreTest, ARestartRefusesAnExportOnlyIfARepairHasLeftTheImagesMixed) {
   constexpr VmId kOther{8};
   ASSERT_TRUE(save(test_meta(kOther)));
