@@ -120,7 +120,7 @@ class Site:
                 self.cut_power(host)
         for unit in (self.folder / "units").glob("*.pid"):
             with suppress(OSError):
-                os.kill(int(unit.read_text()), signal.SIGKILL)
+                os.killpg(int(unit.read_text()), signal.SIGKILL)
         for data in (self.folder / "lib").glob("*/data*"):
             shutil.rmtree(data, ignore_errors=True)
         for file in self.in_ram:
@@ -238,6 +238,31 @@ def test_replacing_two_of_five_members(site):
     block = SECTIONS["Replacing a lease store member"][0].replace('"lease3"', '"lease4 lease5"')
     site.shell(block.replace("keel-rejoin", "rejoin-$member"))  # Here they share a machine.
     assert site.shell("etcd_at lease5 member list").count(", started,") == 5
+
+
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_a_member_rejoins_although_the_members_change_just_after_it_is_added(site):
+    """As they do when two rejoin at once."""
+    site.shell("await_members")
+    site.destroy("lease4")
+    slow = site.folder / "bin/etcd"
+    slow.write_text('#!/bin/sh\ntouch "$SITE/added"\nuntil [ -e "$SITE/changed" ]; do sleep 0.05; done\n'
+                    f'exec {shutil.which("etcd")} "$@"\n')
+    slow.chmod(0o755)
+    block = SECTIONS["Replacing a lease store member"][0].replace('"lease3"', '"lease4"')
+    site.shell(block.split("await_members")[0])
+    wait_for((site.folder / "added").exists, "lease4 to be added")
+    site.shell("""while id=$(etcd_at lease1 member list | grep ', lease5,'); do
+          etcd_at lease1 member remove "${id%%,*}" || sleep 0.2
+        done
+        touch changed""")
+
+    def healthy():
+        with suppress(CommandFailed):
+            return site.shell("etcd_at lease4 --command-timeout 1s endpoint health")
+    wait_for(healthy, "lease4 to join", timeout=60)
+    site.shell("systemctl stop keel-rejoin")
+    assert not healthy()
 
 
 def test_replacing_the_authority_begins_although_the_first_operator_is_revoked(site):

@@ -80,10 +80,12 @@ mv "$data" "$data.before-$2"
 mv "$data.restoring" "$data"
 )sh";
 
-constexpr std::string_view kEtcdRejoin = R"sh(if [ -e {data}/member ]; then
+constexpr std::string_view kEtcdRejoin = R"sh(if [ -e {data}/member/wal ]; then
   echo "{name} still has its data: start it with ./run" >&2
   exit 1
 fi
+# etcd ends before it has a log if the members change as it starts, as when two rejoin. This is then run again.
+rm -rf {data}/member
 member() {{
   ETCDCTL_API=3 etcdctl --endpoints https://{others} \
     --cacert ca.pem --cert certificate.pem --key key.pem --command-timeout 1s member "$@"

@@ -10,11 +10,22 @@ runuser() { "${@:4}"; }
 apt-get() { tar -C "$SITE/bin" --unlink-first -xf "${*: -1}"; }
 
 launch() {
-  setsid "$2" </dev/null >>"$SITE/units/$1.log" 2>&1 &
+  setsid "${@:2}" </dev/null >>"$SITE/units/$1.log" 2>&1 &
   echo $! >"$SITE/units/$1.pid"
 }
 
-systemd-run() { launch "$2" "${*: -1}"; }
+restart_on_failure() {
+  trap 'kill $!; wait; exit' TERM
+  until "$1" & wait $!; do sleep 3 & wait $!; done
+}
+
+systemd-run() {
+  if [[ $* == *Restart=on-failure* ]]; then
+    launch "$2" bash -c "restart_on_failure ${*: -1}"
+  else
+    launch "$2" "${*: -1}"
+  fi
+}
 
 systemctl() {
   local unit=${*: -1} pid
@@ -34,4 +45,4 @@ systemctl() {
   esac
 }
 
-export -f ssh chown mount runuser apt-get launch systemd-run systemctl
+export -f ssh chown mount runuser apt-get launch restart_on_failure systemd-run systemctl
