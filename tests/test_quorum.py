@@ -1,6 +1,7 @@
 """What stops and what goes on when replicas, the lease store or everything is lost."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -38,6 +39,22 @@ def test_a_primary_without_a_majority_pauses_says_why_and_resumes(cluster, fault
         cluster.dev("heal", lost[0])
         assert teller.outage_s(returned_ns) < 3
     assert tally(cluster, teller).exactly_once()
+
+
+@pytest.mark.network_faults
+@pytest.mark.no_stand_ins
+def test_a_vm_is_shown_although_the_first_hosts_that_are_asked_are_cut_off(start_cluster):
+    cluster = start_cluster(hosts=7, racks=7)
+    cluster.create_vm("teller", hosts=MEMBERS)
+    for host in ("h5", "h6", "h7"):
+        cluster.wait_for_vm("teller", lambda vm: vm["state"] == "running", via=[host])
+        cluster.dev("partition", host)
+    for host in ("h5", "h6", "h7"):
+        cluster.wait_for_vm("teller", lambda vm: vm["state"] == "unknown", via=[host])
+    # Each command orders the hosts by chance, and one in seven begins with two that are cut off.
+    with ThreadPoolExecutor(10) as pool:
+        states = set(pool.map(lambda _: cluster.keel("vm", "show", "teller")["state"], range(30)))
+    assert "running" in states and "unknown" not in states
 
 
 def test_a_lone_backup_waits_for_a_majority(cluster):

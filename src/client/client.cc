@@ -126,6 +126,12 @@ class ApiClient::Session {
     if (!choose(1)) leave_front();
   }
 
+  // The same, but false once every host that answers is in `tried`, or most of all hosts are.
+  bool try_another(std::vector<Address>& tried) {
+    tried.push_back(order_.front());
+    return 2 * tried.size() <= order_.size() && choose(1) && std::ranges::count(tried, order_.front()) == 0;
+  }
+
   // It joins the next race last.
   void leave_front() {
     std::ranges::rotate(order_, order_.begin() + 1);
@@ -348,10 +354,11 @@ Result<Json> ApiClient::get_vm(std::string_view vm, const std::string& query) {
     Result<Json> again = get(target);
     if (again && (shows_a_primary(*again) || seen->at("state") == "unknown")) seen = std::move(again);
   };
-  if (seen && seen->value("state", "") == "unknown") {
-    change_host();
+  // Several hosts may be cut off. Once one has named the primary, that is the best to ask.
+  for (std::vector<Address> tried; seen && seen->value("state", "") == "unknown" &&
+                                   (tried.empty() || seen->at("primary").is_null()) &&
+                                   session_->try_another(tried);)
     ask_again();
-  }
   if (!seen || shows_a_primary(*seen)) return seen;
   // To hosts on one side of a split, those on the other look dead. This caller may reach both.
   const Json& primary = seen->at("primary");
