@@ -66,12 +66,14 @@ def test_it_outlives_the_lease_store_and_every_disk_that_first_held_it(cluster):
         assert trail(cluster) == actions
         cluster.dev("restart", *hosts)
 
-    def copies():
-        return [sum((folder_of(cluster, host) / f"{one['id'].rpartition('-')[0]}.jsonl").exists()
-                    for host in cluster.hosts) for one in actions]
+    def sizes(file):
+        paths = (folder_of(cluster, host) / f"{file}.jsonl" for host in cluster.hosts)
+        return [path.stat().st_size for path in paths if path.exists()]
 
+    whole = {file: max(sizes(file)) for file in {one["id"].rpartition("-")[0] for one in actions}}
     lose("h1", "h2")
-    wait_for(lambda: min(copies()) >= 3, "new copies", timeout=60)
+    wait_for(lambda: all(sizes(file).count(size) >= 3 for file, size in whole.items()), "new copies",
+             timeout=60)
     lose("h3", "h4")
 
 

@@ -28,3 +28,8 @@ Testers (models) who had not written the changes read the edits of existing test
 | `Lives.TwoSuspectsNeedConsentToPassALongerLogThatDamageHasTaken` | It expected the VM to resume, and now expects a pause and a recovery that loses nothing | That state looks like a real loss |
 | `Release.WhateverTheGuestDoesItsDataStaysAndGoingBackWorks` | It accepts a refusal on a disk with no listing | A root could bring a paid batch back |
 | `/remap` in tests/guests/hasty.c | It no longer runs out of memory inside a system call | `mremap` now refuses |
+
+## Tests that failed now and then
+| Test | Was | Is |
+|---|---|---|
+| `test_it_outlives_the_lease_store_and_every_disk_that_first_held_it` | It destroyed the last old copies of the audit trail once three files existed. But a host that was a keeper only while the cluster started has a short copy, in 10 runs of 80, and its repair can come first | It waits for three whole copies |
