@@ -4,13 +4,12 @@ from contextlib import suppress
 
 import pytest
 
-from cashier import swapped
 from harness import wait_for
 from open_bugs import open_bug
 from test_gateway import connect
 from test_http_outlets import c  # noqa: F401
 from test_languages import GO, SOURCES, output
-from test_restart import REFUSED, keel
+from test_restart import keel
 from test_services import Service
 
 MB = 10**6
@@ -39,13 +38,3 @@ def test_a_service_that_answers_first_gets_to_read_every_confirmed_body(c, dawdl
             confirmed += 1
     assert confirmed and c.vm(service.name)["state"] == "running", (confirmed, c.vm(service.name)["reason"])
     wait_for(lambda: keel(c, "vm", "logs", service.name).stdout.count(f"read {MB}") == confirmed, "the reads")
-
-
-@open_bug("a delete ends a worker that is still computing between the swaps of a transfer", race=True)
-def test_a_delete_leaves_no_transfer_half_made(c, tmp_path):  # noqa: F811
-    program = tmp_path / "transferrer"
-    output("cc", "-O2", "-static", "-I", SOURCES / "../../include", "-o", program, SOURCES / "transferrer.c")
-    c.keel("vm", "create", "worker", "--program", program, "--", 8)
-    assert c.send("worker", "transfer") == "accepted"
-    wait_for(lambda: swapped(c), "the debit")
-    assert keel(c, "vm", "delete", "worker").returncode == REFUSED or swapped(c) == ["debit", "credit"]

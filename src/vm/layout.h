@@ -193,6 +193,13 @@ struct CallProgress {
 // See KernelCall::take_piece.
 enum class PieceWait : uint64_t { between_copies, amid_copy, told };
 
+// Whether a program that makes its own swaps may be between two that belong together.
+enum class Transfer : uint64_t {
+  none,
+  begun,
+  over_once_asleep,  // It has since looked for a request, and found none.
+};
+
 // Everything about a guest besides its memory and page table. Nothing here names a host resource.
 struct GuestState {
   uint64_t format = kImageFormat;
@@ -232,6 +239,9 @@ struct GuestState {
   uint64_t owed_table = 0;       // See KernelCall::set_owed_table.
   uint64_t has_processes = 0;    // See KernelCall::start_processes.
   PieceWait piece_wait = PieceWait::between_copies;
+  Transfer transfer = Transfer::none;
+
+  bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
 };
 
 // The first page of the image.

@@ -5,7 +5,9 @@
 //	/queue     notes it in /queue, answers, and pays in the background. At its start it pays what /ledger lacks of those
 //	/note      only notes it there
 //	/keep      answers, and pays at SIGTERM
+//	/check     answers, sends its outlet a GET, and then pays
 //	/ponder    answers, pays, and books only an hour later
+//	/dawdle    pays, and pays again and answers an hour later
 //	/transfer  answers, and makes transfers of two payments each, for ever
 //	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set
 //	/health    pays first, if $HEALTH_PAYS is set
@@ -76,11 +78,15 @@ func payLater(name string) {
 	}()
 }
 
+func look(client http.Client) {
+	if response, err := client.Get(os.Getenv("KEEL_OUTLET_URL") + "/" + os.Getenv("OUTLET") + "/credit"); err == nil {
+		response.Body.Close()
+	}
+}
+
 func poll(client http.Client) {
 	for ; ; time.Sleep(10 * time.Millisecond) {
-		if response, err := client.Get(os.Getenv("KEEL_OUTLET_URL") + "/" + os.Getenv("OUTLET") + "/credit"); err == nil {
-			response.Body.Close()
-		}
+		look(client)
 	}
 }
 
@@ -93,9 +99,14 @@ func main() {
 		"/queue": func(name string) { add("/queue", name); payLater(name) },
 		"/keep":  func(name string) { kept <- name },
 		"/crash": func(string) { os.Exit(1) },
+		"/check": func(name string) {
+			queued.Add(1)
+			go func() { look(http.Client{}); pay(name); queued.Done() }()
+		},
 		"/ponder": func(name string) {
 			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
 		},
+		"/dawdle": func(name string) { pay(name); time.Sleep(time.Hour); pay(name) },
 		"/transfer": func(string) {
 			go func() {
 				for n := 0; ; n++ {

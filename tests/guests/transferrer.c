@@ -1,8 +1,9 @@
 // A worker with no port. It confirms a request, makes a debit, computes for as many seconds as its argument
-// says, and makes the credit.
+// says, and makes the credit. With a second argument it sleeps instead, and afterwards polls for requests.
 #include <keel/guest.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 static struct keel_event event;
 
@@ -12,12 +13,15 @@ static void pay(const char* key) {
 }
 
 int main(int count, char** arguments) {
-  if (count != 2) return 2;
+  if (count < 2) return 2;
+  const int sleeps = count > 2;
   while (keel_wait(&event, -1) != KEEL_REQUEST) continue;
   keel_reply(event.ticket, "accepted", 8);
   pay("debit");
   const int64_t end = keel_now() + strtol(arguments[1], NULL, 10) * 1000000000;
-  while (keel_now() < end) continue;
+  while (keel_now() < end) {
+    if (sleeps) usleep(100000);
+  }
   pay("credit");
-  for (;;) keel_wait(&event, -1);
+  for (;; usleep(10000)) keel_wait(&event, sleeps ? 0 : KEEL_FOREVER);
 }

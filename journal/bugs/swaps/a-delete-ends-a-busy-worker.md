@@ -4,10 +4,13 @@
 
 **How it showed.** A worker made a debit, and computed for 8 s before the credit. `vm delete` exited with 0, and the credit was never made.
 
-**Cause.** After 3 s the delete judges what is pending, and does not ask whether the guest is idle.
+**Cause.** After 3 s the delete judged only what was pending, and between two swaps nothing is.
 
-**Fix.** Still open, and not yet tried. A refusal would also meet every VM that only computes.
+**Fix.** The runner notes in the guest's state that a program has made a swap, until it has looked for new work and gone to sleep with no swap open. Each epoch
+says so, and the delete refuses meanwhile, also for a VM that has since been stopped or moved. It likewise refuses a program that has paid and has a request open, since a service's handler can
+pause between two swaps. Asking whether the running machine is idle was considered, but a guest that waits for its replicas looks idle too, and a stopped one cannot be asked.
 
-**Cost.** None yet.
+**Cost.** A worker that pays and never waits for events, or never sleeps, needs `--accept-loss`. One that has made no swap is deleted as before. A program that waits for events, or a service's background
+thread that sleeps, in the middle of a transfer [looks finished](a-read-outcome-was-on-no-list.md).
 
-**Test.** `test_a_delete_leaves_no_transfer_half_made`, which is expected to fail.
+**Test.** tests/test_delete_transfers.py.

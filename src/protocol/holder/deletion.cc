@@ -1,5 +1,6 @@
 #include "protocol/holder/deletion.h"
 
+#include "protocol/devices/absent_caller.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/holder/primary.h"
 #include "protocol/wire/reasons.h"
@@ -10,6 +11,9 @@ namespace {
 // Both count from its beginning.
 constexpr Duration kToFinish = 3s;
 constexpr Duration kToSeal = 7s;
+
+// The open swaps of a copy that has never started are its original's.
+bool has_started(const DeviceState& state) { return !lineage::awaits_start(state) && !state.origin; }
 
 }  // namespace
 
@@ -54,8 +58,8 @@ bool Deletion::looks_finished() const {
   if (!check(false)) return false;
   if (!p.should_run()) return true;
   const std::optional<Vitals> vitals = p.machine_ ? p.machine_->vitals() : std::nullopt;
-  return vitals && p.machine_->is_idle() && !p.debts_.is_owed(vitals->owing) && p.untaken_.empty() &&
-         p.journal_.state().open.empty();
+  return vitals && !vitals->expects_caller && p.machine_->is_idle() && !p.debts_.is_owed(vitals->owing) &&
+         p.untaken_.empty() && p.journal_.state().open.empty();
 }
 
 void Deletion::judge() {
@@ -64,7 +68,7 @@ void Deletion::judge() {
   if (!p.bring_to_rest() || !p.has_collected_debts()) return;
   const bool may_be_owed = p.serves_http() && p.debts_.has_made_swaps();
   if (may_be_owed && !p.knows_owing()) return;
-  if (const Result<> allowed = check(may_be_owed); !allowed) {
+  if (const Result<> allowed = check(may_be_owed).and_then([this] { return check_work(); }); !allowed) {
     if (p.context_.now() - began_ >= kToFinish) return refuse(allowed.error());
     if (p.should_run()) stage_ = Stage::finishing;
     return;
@@ -79,10 +83,9 @@ Result<> Deletion::check(bool with_present_debts) const {
   const Primary& p = primary_;
   const std::string& vm = p.local_.meta().name;
   if (lineage::is_drill(p.journal_.state()) || p.journal_.state().import.open) return {};
-  // The open swaps of a copy that has never started are its original's.
-  const bool has_started = !lineage::awaits_start(p.journal_.state()) && !p.journal_.state().origin;
+  const bool is_own_work = has_started(p.journal_.state());
   for (const PendingOutput& pending : p.pending_outputs()) {
-    if (pending.open_swaps > 0 && has_started) {
+    if (pending.open_swaps > 0 && is_own_work) {
       return would_lose_output(
           vm,
           fmt::format("has {} swaps that its outlet {} has not answered, and deleting it would drop them",
@@ -97,17 +100,30 @@ Result<> Deletion::check(bool with_present_debts) const {
           fmt::format("See `keel vm calls {}`", vm));
     }
   }
-  const auto is_outcome = [](const GuestInput& input) { return std::holds_alternative<Outcome>(input); };
-  if (p.should_run() && !p.serves_http() && std::ranges::any_of(p.untaken_, is_outcome))
-    return would_lose_output(vm, "is still making swaps, and may be in the middle of a transfer", "Wait");
   const std::vector<Debt> present =
       with_present_debts ? p.debts_.report(*p.owing_, p.untaken_).present : std::vector<Debt>{};
   const auto is_its_own = [&](const Debt& debt) {
-    return has_started || debt.count > 0 || debt.verdict != SwapVerdict::open;
+    return is_own_work || debt.count > 0 || debt.verdict != SwapVerdict::open;
   };
   if (p.debts_.count() == 0 && std::ranges::none_of(present, is_its_own)) return {};
   return would_lose_output(vm, "is owed the outcomes of some swaps, and their list would go with it",
                            fmt::format("Acknowledge them with `keel vm swaps {}`", vm));
+}
+
+// Of a guest at rest. One that has had all its outcomes may still be between two swaps of one transfer.
+Result<> Deletion::check_work() const {
+  const Primary& p = primary_;
+  const DeviceState& state = p.journal_.state();
+  const std::string& vm = p.local_.meta().name;
+  if (state.exit || lineage::is_drill(state) || !has_started(state) || !p.debts_.has_made_swaps()) return {};
+  if (!state.open.empty()) {
+    return would_lose_output(vm, "has requests open, and may be in the middle of a transfer",
+                             fmt::format("See `keel vm requests {}`", vm));
+  }
+  if (p.serves_http() || !(absent_caller::in(state) || p.debts_.has_open_swaps())) return {};
+  return would_lose_output(vm,
+                           "has not come to rest since its last swap, and may be in the middle of a transfer",
+                           p.should_run() ? "Wait" : "Let it run");
 }
 
 // A delete that lands destroys the primary, perhaps before its answer comes.

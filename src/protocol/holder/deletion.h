@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - The record is changed only while the guest is sealed: at rest, with all that it did committed, no output
-//   pending and nothing owed. The change names this holder's generation, so none lands on a later holder.
+//   pending, nothing owed and no transfer begun. The change names this holder's generation, so none lands on
+//   a later holder.
 // - The guest runs again only once that change can no longer land.
 //
 // The times here only decide how long it tries.
@@ -46,6 +47,7 @@ class Deletion {
   bool looks_finished() const;
   void judge();
   Result<> check(bool with_present_debts) const;
+  Result<> check_work() const;
   void delete_record();
   void undo();
   void refuse(const Error& error);

@@ -59,9 +59,10 @@ struct Vitals {
   bool old_kernel = false;  // An earlier release loaded it.
   bool took_no_term =
       false;  // It has surely not been told of a SIGTERM: it ignores or blocks any that it was sent.
-  bool expects_caller = false;  // A service may be between two tries of a swap.
-  bool sees_to_end = false;     // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
-  Owing owing;                  // As of its latest cut or sleep, and never with a list.
+  // A service may be between two tries of a swap, or any other program between two swaps of a transfer.
+  bool expects_caller = false;
+  bool sees_to_end = false;  // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
+  Owing owing;               // As of its latest cut or sleep, and never with a list.
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within

@@ -30,9 +30,7 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
   if (guest.state.not_serving == 0 || first_kernel) guest.link.send_up();
   auto input = guest.inputs.peek(wanted.outcomes_only);
   if (!input && deadline > 0) {
-    const auto is_open = [](const SwapNumbers& numbers) { return numbers.open() > 0; };
-    if (!wanted.outcomes_only && std::ranges::none_of(guest.outlets, is_open))
-      guest.state.awaited_request = 1;
+    if (!wanted.outcomes_only && !guest.has_open_swaps()) guest.state.awaited_request = 1;
     const KernelState& kernel = guest.state.kernel;
     const bool thread = kernel.turn != 0;
     if (!thread || kernel.limits.may_wait != 0) {
@@ -43,6 +41,8 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     if (!input && thread && guest.clock() < deadline) return std::nullopt;
   }
   if (!input) {
+    if (guest.state.transfer == Transfer::begun && !wanted.outcomes_only && !guest.has_open_swaps())
+      guest.state.transfer = Transfer::over_once_asleep;
     scheduler.hurry();
     return KEEL_NOTHING;
   }
@@ -100,8 +100,9 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
       !memory.allows(call.value, call.value_size, PROT_READ)) {
     return -EFAULT;
   }
+  const bool by_kernel = guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0;
   // A thread that asks for itself could not be told when to try again.
-  if (guest.link.holds_swaps() && guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0) {
+  if (guest.link.holds_swaps() && by_kernel) {
     guest.state.held_outlets |= uint64_t{1} << outlet;
     return -EAGAIN;
   }
@@ -113,6 +114,7 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
   // A guest that took this for what a key holds must neither store it nor try again with it for ever.
   if (expected == KEEL_TOO_LARGE_TEXT || value == KEEL_TOO_LARGE_TEXT) return -EMSGSIZE;
   guest.state.made_swap = 1;
+  if (!by_kernel) guest.state.transfer = Transfer::begun;
   guest.link.send_swap(outlet, memory.readable(call.key, call.key_size), expected, value);
   return static_cast<int64_t>(SwapId{outlet, numbers.next++}.pack());
 }

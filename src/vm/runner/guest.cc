@@ -74,6 +74,15 @@ bool Guest::kernel_sees_to_end() const {
   return state.kernel.with_services != 0 && state.signaller != 0 && state.kernel_version >= kFirstToSeeToEnd;
 }
 
+bool Guest::has_open_swaps() const {
+  return std::ranges::any_of(outlets, [](const SwapNumbers& numbers) { return numbers.open() > 0; });
+}
+
+void Guest::note_asleep(bool awaits_new_work) {
+  if ((awaits_new_work || state.transfer == Transfer::over_once_asleep) && !has_open_swaps())
+    state.transfer = Transfer::none;
+}
+
 void Guest::show_vitals() { show_vitals(read_owing(*this)); }
 
 void Guest::show_vitals(const OwingFrame& owing) {
@@ -82,7 +91,7 @@ void Guest::show_vitals(const OwingFrame& owing) {
              .old_kernel = has_old_kernel(state),
              .took_no_term = state.took_term == 0 &&
                              (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
-             .expects_caller = state.expects_caller != 0,
+             .expects_caller = state.may_be_between_swaps(),
              .sees_to_end = kernel_sees_to_end()},
             owing);
 }
@@ -149,7 +158,7 @@ void Guest::cut(bool last) {
                  .exited = state.exited != 0,
                  .exit_code = state.exit_code,
                  .exit_signal = state.exit_signal,
-                 .expects_caller = state.expects_caller != 0,
+                 .expects_caller = state.may_be_between_swaps(),
                  .owing = owing});
 }
 

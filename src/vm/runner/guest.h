@@ -40,6 +40,8 @@ class Guest {
   // The most pages that the program could map in one piece.
   uint32_t largest_mapping() const;
   void show_vitals();
+  bool has_open_swaps() const;
+  void note_asleep(bool awaits_new_work);  // Or else it only lets some time pass.
 
  private:
   void show_vitals(const OwingFrame& owing);

@@ -1,0 +1,64 @@
+"""A delete ends no program between two swaps of one transfer."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cashier import Cashier, root, swapped  # noqa: F401
+from harness import wait_for
+from test_languages import SOURCES, output
+from test_restart import REFUSED, keel
+
+MANNERS = pytest.mark.parametrize("manner", [[], ["sleeps"]], ids=["computes", "sleeps"])
+
+
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
+
+
+@pytest.fixture(scope="module")
+def transferrer(tmp_path_factory):
+    path = tmp_path_factory.mktemp("worker") / "transferrer"
+    output("cc", "-O2", "-static", "-I", SOURCES / "../../include", "-o", path, SOURCES / "transferrer.c")
+    return path
+
+
+def begin_transfer(c, program, *arguments):
+    c.keel("vm", "create", "worker", "--program", program, "--", *arguments)
+    assert c.send("worker", "transfer") == "accepted"
+    wait_for(lambda: swapped(c), "the debit")
+
+
+def check_is_kept(c, vm):
+    refused = keel(c, "vm", "delete", vm)
+    assert refused.returncode == REFUSED and "middle of a transfer" in refused.stderr
+
+
+@MANNERS
+def test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved(c, transferrer, manner):
+    begin_transfer(c, transferrer, 3600, *manner)
+    check_is_kept(c, "worker")
+    c.wait_until_protected("worker")
+    c.keel("vm", "stop", "worker")
+    c.keel("vm", "move", "worker")
+    check_is_kept(c, "worker")
+    c.keel("vm", "delete", "worker", "--accept-loss")
+
+
+@MANNERS
+def test_a_worker_that_has_finished_its_transfer_is_deleted(c, transferrer, manner):
+    begin_transfer(c, transferrer, 1, *manner)
+    wait_for(lambda: keel(c, "vm", "delete", "worker").returncode == 0, "the delete")
+    assert swapped(c) == ["debit", "credit"]
+
+
+def test_a_service_is_kept_while_a_request_pauses_between_its_swaps(c, root):  # noqa: F811
+    till = Cashier(c).create(root)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(keel, c, "vm", "send", till.name, "", "--path", "/dawdle?alice")
+        till.await_console("booked alice")
+        check_is_kept(c, till.name)
+        [request] = c.keel("vm", "requests", till.name)["requests"]
+        c.keel("vm", "abandon", till.name, "--client", request["client"])
+    c.keel("vm", "delete", till.name)
