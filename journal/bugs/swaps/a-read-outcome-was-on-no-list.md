@@ -8,8 +8,8 @@ payment neither booked nor owed.
 **Cause.** The kernel forgot an outcome once it was read and all threads had blocked. Its only guard was a wait of 2 s, which never began for calls.
 
 **Fix.** The kernel keeps the latest 1,024 consumed outcomes. At any end of the program they join the list as `read`, and earlier ones are counted.
-That includes a plain restart, since the pause before a retry is just the kind of idle moment that it waits for. The wait of 2 s is as it was and now
-begins for calls too, but only saves an operator work.
+That includes a plain restart, since the pause before a retry is just the kind of idle moment that it waits for. The wait of
+[up to 2 s](../releases/a-service-that-retries-was-never-quiet.md) now begins for calls too, but only saves an operator work.
 
 **What remains, and why.** Take two programs that make the same system calls: each reads a response, closes the connection and sleeps. One has noted
 the outcome in its memory and needs nothing more. The other has dropped it, and will ask again after any time at all. Up to their end no kernel can

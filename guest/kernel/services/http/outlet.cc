@@ -50,6 +50,7 @@ struct Answer {
   // first read must not get the whole response. A caller that is written by hand may read only once, but
   // does not offer to decompress.
   bool takes_two_reads = false;
+  int64_t asked_at = now();
   uint64_t end = 0;  // Among the connection's bytes.
 
   void set_unattended(bool now) {
@@ -108,6 +109,7 @@ class Client final : public SocketServer {
     for (; !unread_.empty() && unread_.front().end <= bytes_read_; unread_.pop_front()) {
       unread_.front().set_unattended(false);
       last_read_ = unread_.front().gives;
+      last_read_asked_at_ = unread_.front().asked_at;
       if (last_read_) owed::note_read(*last_read_);
     }
   }
@@ -115,9 +117,12 @@ class Client final : public SocketServer {
   // False once the connection has no more use.
   bool advance() {
     if (socket_->peer_closed()) {
-      if (last_read_) owed::note_closed_after(*last_read_);
+      if (last_read_) owed::note_closed_after(*last_read_, now() - last_read_asked_at_);
       for (auto* answers : {&unread_, &unanswered_}) {
-        for (Answer& answer : *answers) answer.set_unattended(true);
+        for (Answer& answer : *answers) {
+          answer.set_unattended(true);
+          if (answer.gives) owed::note_closed_before(*answer.gives, now() - answer.asked_at);
+        }
       }
       return false;
     }
@@ -261,6 +266,7 @@ class Client final : public SocketServer {
   ByteQueue unsent_;
   std::list<Answer> unread_;
   std::optional<owed::Name> last_read_;
+  int64_t last_read_asked_at_ = 0;
   uint64_t bytes_queued_ = 0;
   uint64_t bytes_read_ = 0;
 };

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "kernel/clocks.h"
+#include "kernel/services/http/retry_habits.h"
 #include "kernel/threads.h"
 #include "protocol/ports/consumed.h"
 #include "vm/call_frames.h"
@@ -20,9 +21,6 @@ using vm::KernelCall;
 // timed out may yet come back for more than are listed.
 constexpr size_t kMemoryForEach = 16 * KiB;
 constexpr size_t kNamesForEach = 4;  // Of those that are only counted.
-
-// It is well within the 5 s for which a restart waits.
-constexpr int64_t kTimeInDoubt = 2 * kSecond;
 
 enum class Stage : uint8_t { open, unread, read, doubted };
 
@@ -39,7 +37,8 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   int reader = 0;
   uint64_t readers_process = 0;  // Its serial.
   int64_t doubted_until = 0;
-  size_t slot = 0;  // In `consumed`, once it is there.
+  int64_t closed_at = 0;  // Its connection, unless it has been asked for since.
+  size_t slot = 0;        // In `consumed`, once it is there.
 
   Name name() const { return {shown.swap.outlet, shown.swap.number}; }
 };
@@ -66,6 +65,7 @@ bool memory_is_short = false;
 size_t writers_held_back = 0;
 bool has_left_a_call = false;
 bool has_dropped_a_response = false;
+RetryHabits habits;
 bool said_owed = false;
 
 // A checkpoint can fall between any two instructions, and the runner must then find all that is owed.
@@ -242,6 +242,10 @@ bool equals_one_that_was_read(const Entry& call) {
          std::ranges::any_of(consumed, [&](const Node& node) { return node && equals(node.mapped()); });
 }
 
+void note_asked_again(Entry& entry) {
+  if (entry.closed_at != 0) habits.note_retry_after(now() - std::exchange(entry.closed_at, 0));
+}
+
 void end_doubts(int64_t time) {
   static Timer timer([] { end_doubts(now()); });
   while (!doubted.empty() && doubted.front().doubted_until <= time) move_to(Stage::read, doubted.front());
@@ -294,6 +298,7 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
   drop_those_set_aside();
   const Name name{outlet, form.number};
   Entry* known = find(name);
+  if (known != nullptr) note_asked_again(*known);
   if (known != nullptr && known->stage <= Stage::unread) return;
   if (known != nullptr) {
     has_dropped_a_response = true;
@@ -319,9 +324,13 @@ void withdraw(Name name) {
 
 uint64_t add_call(Name name, std::string_view first_line, std::string_view body) {
   drop_those_set_aside();
-  add_entry(name, first_line.substr(0, limits::kKey), body, SwapVerdict::open, 0).is_call = true;
-  if (has_left_a_call && !has_dropped_a_response)
-    has_dropped_a_response = equals_one_that_was_read(entries.at(name));
+  Entry& call = add_entry(name, first_line.substr(0, limits::kKey), body, SwapVerdict::open, 0);
+  call.is_call = true;
+  if (!has_left_a_call) return serials;
+  has_dropped_a_response = has_dropped_a_response || equals_one_that_was_read(call);
+  for (auto& [its_name, other] : entries) {
+    if (other.closed_at != 0 && is_same_call(other, call)) note_asked_again(other);
+  }
   return serials;
 }
 
@@ -365,11 +374,19 @@ void note_read(Name name) {
   move_to(Stage::read, *entry);
 }
 
-void note_closed_after(Name name) {
+void note_closed_before(Name name, int64_t wait) {
+  habits.note_gave_up_after(wait);
+  if (Entry* entry = find(name)) entry->closed_at = now();
+}
+
+void note_closed_after(Name name, int64_t wait) {
   Entry* entry = find(name);
   // A program that is ending might not outlast the doubt, and would then keep its successor waiting.
   if (entry == nullptr || entry->stage != Stage::read || !has_dropped_a_response || has_taken_term()) return;
-  entry->doubted_until = now() + kTimeInDoubt;
+  const int64_t time_in_doubt = habits.time_in_doubt(wait);
+  if (time_in_doubt == 0) return;
+  entry->closed_at = now();
+  entry->doubted_until = now() + time_in_doubt;
   move_to(Stage::doubted, *entry);
   end_doubts(now());
 }

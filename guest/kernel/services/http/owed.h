@@ -58,8 +58,10 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow);
 void note_read(Name name);  // By the current thread.
 // A library may read a response as its timeout falls, report the timeout, and close the connection. Nothing
 // tells that from any other close. But once a program has asked again for an outcome that it had read, those
-// that it reads and closes on are *doubted*: they stay owed for a while, in case it comes back for them too.
-void note_closed_after(Name name);
+// that it reads and closes on near a timeout are *doubted*: they stay owed for a while, in case it comes back
+// for them too. Both of these say how long ago the request was made.
+void note_closed_after(Name name, int64_t wait);
+void note_closed_before(Name name, int64_t wait);
 void note_end(Ending ending);
 
 // Of what earlier programs were owed.

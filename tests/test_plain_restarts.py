@@ -1,0 +1,53 @@
+"""An ordinary service under load is restarted and rolled out with no option, and books all that it paid."""
+
+import random
+import time
+
+import pytest
+
+from cashier import Cashier, swapped
+from harness import wait_for
+from https_receiver import Receiver, response
+from test_apply import write_vms
+from test_languages import GO, SOURCES, output
+from test_owed_swaps import owed
+from test_restart import keel, repeating
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("sweeper")
+    output(GO, "build", "-o", folder / "cashier", SOURCES / "sweeper.go")
+    return folder
+
+
+def answer_slowly(_request):
+    time.sleep(random.uniform(0.02, 0.06))
+    return response()
+
+
+@pytest.mark.parametrize("outlet", ["default", "keyed"])
+def test_a_service_with_retries_health_checks_and_a_background_thread(steady_cluster, root, tmp_path, outlet):
+    c, env = steady_cluster, {"OUTLET": "" if outlet == "default" else outlet}
+    c.bank("behave", reply_ms=[20, 60])
+
+    def ask(thread, turn):
+        path = f"/pay?p{thread}-{turn}" if thread else "/health"
+        assert c.call("PUT", f"/v1/vms/till/inbox/c{thread}/{turn}?path={path}", timeout=120).status == 200
+
+    with Receiver(c, tmp_path) as receiver:
+        receiver.add_outlets().scripts["/v1/credit"] = [answer_slowly] * 10**5
+        till = Cashier(c).create(root, "--outlet", outlet, "--env", f"OUTLET={env['OUTLET']}")
+        file = write_vms(tmp_path, name="till", root=str(root), program="/cashier", disk=64, memory=128,
+                         http=8080, outlets=[outlet], env=env | {"V": "2"}, health="/health")
+        with repeating(ask, 4):
+            for replace in (till.restart, lambda: keel(c, "apply", file, "--yes", "--watch=1")):
+                till.ask("/drop")
+                sweeps = till.console().count("sweep-")
+                wait_for(lambda: till.console().count("sweep-") > sweeps, "a sweep")  # noqa: B023
+                done = replace()
+                assert done.returncode == 0, done.stderr
+        paid = swapped(c) + [seen.body.decode() for seen in receiver.arrivals["/v1/credit"]]
+        wait_for(lambda: set(paid) <= set(till.booked()), "all payments to be booked")
+        assert len(set(paid)) == len(paid)
+        assert [swap for swap in owed(c, "till")["swaps"] if swap["program"] == "ended"] == []
