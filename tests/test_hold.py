@@ -59,6 +59,10 @@ def test_going_back_from_a_release_that_reconciles_waits(c, create):
         assert till.restart("--reconciles", "--env", "V=2", "--finish-within", 0).returncode == 0
     back = keel(c, "vm", "restart", till.name, "--back")
     assert back.returncode == REFUSED and "keel vm swaps" in back.stderr
+    assert (till.console().count("closing"), c.vm(till.name)["held"]) == (1, False)
+    till.ask("/health")
+    back = keel(c, "vm", "restart", till.name, "--back", "--finish-within", 5)
+    assert back.returncode == REFUSED and "keel vm swaps" in back.stderr
     check_is_held(till, programs=2)
 
 

@@ -9,7 +9,10 @@
 **Fix.** Once a program has waited 2 s for a callee, it is given other VMs' calls whenever it so waits. Letting them in at once would have let a busy caller keep
 an ordinary service from ever finishing. The time decides only when the restart gets on.
 
-**Cost.** Such a restart keeps requests waiting for 2 s longer. A program that has closed its port at SIGTERM cannot take a call back, and its restart waits
-until one with `--finish-within` takes its place.
+**Cost.** Such a restart keeps requests waiting for 2 s longer.
 
-**Test.** `test_a_restart_lets_in_the_call_back_for_which_a_request_waits` in tests/test_pending_output.py.
+**What that fix missed.** A program that has closed its port at SIGTERM takes no call back. Its callee stayed silent, so its grace stood still for ever. The restart now asks the silent callees what they wait for, and
+those in turn. If all paths lead back to this VM, the grace runs. The program is then killed with its call owed, and the command says so. Failing the call back, as Linux would, was considered, but
+nothing tells it from another call, which must wait for the next program.
+
+**Test.** `test_a_restart_lets_in_the_call_back_for_which_a_request_waits` and the two after it in tests/test_pending_output.py.

@@ -76,6 +76,7 @@ class Debts {
   DebtReport report(const Owing& owing, const std::deque<GuestInput>& untaken) const;
   std::vector<InheritedSwap> for_successor() const;
   std::vector<SwapVerdict> verdicts() const;  // Of the list. They can change within an edition.
+  bool has_entries_that_hold() const { return last_to_hold_ != 0; }
   uint64_t count() const { return count_; }
   uint64_t edition() const { return edition_; }  // Rises whenever the list changes.
 

@@ -180,6 +180,13 @@ Result<> Restart::may_end_program() const {
   const bool service = primary_.serves_http();
   const bool has_swaps = service && primary_.debts_.has_made_swaps();
   if (progress_.spares_swaps && !declared::reconciles(progress_.next.program.environment)) {
+    if (primary_.debts_.has_entries_that_hold() && !primary_.debts_.holds_program()) {
+      return fail(
+          Errc::conflict, reason::kSwapsOwed,
+          "the old program was left as it is, because the next one does not reconcile, and would be held for "
+          "the swaps that earlier programs were owed. Acknowledge them with `keel vm swaps`, or end it "
+          "regardless with `--finish-within`");
+    }
     if (has_swaps && !primary_.owing_->known && !primary_.debts_.is_excused(*primary_.owing_)) {
       return fail(
           Errc::conflict, reason::kOldKernel,
@@ -312,7 +319,8 @@ void Restart::step(Stopping& state) {
   Primary& p = primary_;
   const Duration looked_at = std::exchange(state.looked_at, now());
   const bool at_once = progress_.grace == Duration{};
-  const bool is_silent = outlet_is_silent() && progress_.spares_swaps;
+  const bool waits_for_itself = ring_.is_closed(p.context_, p.local_.meta().name, p.pending_outputs());
+  const bool is_silent = outlet_is_silent() && progress_.spares_swaps && !waits_for_itself;
   wait_ = devices().exit                               ? Wait::nothing
           : vm_is_stopped() && !at_once && !work_.kill ? Wait::start
           : is_silent                                  ? Wait::outlet
