@@ -367,6 +367,7 @@ paths:
       parameters:
         - {name: resolve, in: query, required: true, description: Its id, schema: {type: string}}
         - {name: as, in: query, required: true, schema: {enum: [sent, not-sent]}}
+        - {name: without_proof, in: query, description: Allows not-sent although Keel cannot tell how an attempt ended, schema: {type: boolean}}
       responses:
         "200":
           description: That is committed

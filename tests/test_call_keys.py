@@ -7,7 +7,6 @@ import pytest
 import test_http_outlets as outlets
 from harness import wait_for
 from https_receiver import BREAK, Gate, reconfigure, response
-from open_bugs import open_bug
 from test_http_outlets import Relay
 from test_owed_swaps import acknowledge, owed
 from test_restart import keel
@@ -134,8 +133,18 @@ def test_a_dropped_response_is_fetched_only_under_its_first_header(c, receiver, 
     keel(c, "vm", "delete", relay.name, "--accept-loss")
 
 
-@open_bug("a retry of a request that the receiver had redirected with 307 or 308 gets 422")
-def test_a_retry_of_a_redirected_call_is_not_refused(relay):
-    old, new = relay.place(response(308)), relay.place()
-    assert [relay.call(place, key="k").status for place in (old, new)] == [308, 201]
-    assert relay.call(old, key="k").status in (201, 308)
+@pytest.mark.parametrize("outlet", ["plain", "keyed"])
+def test_a_retry_of_a_redirected_call_gets_the_outcome_at_its_last_place(relay, outlet):
+    new = relay.place(response(429), response(201, b"first"), outlet=outlet)
+    old = relay.moved(relay.moved(new, 307), 308)
+    assert [relay.call(old, key="k", follows=True).status for _ in range(3)] == [429, 201, 201]
+    relay.restart()
+    assert [relay.call(place, key="k", follows=True).body for place in (old, new)] == ["first"] * 2
+    assert relay.call(old, key="k", body="other").verdict == (422, "key-reused")
+    assert relay.call(old, headers={"Idempotency-Key": "k", "Account": "2"}).verdict == (422, "key-reused")
+    assert (len(old.arrivals), len(new.arrivals)) == (2, 2)
+
+
+def test_a_redirected_call_never_gets_the_outcome_of_one_to_which_it_did_not_lead(relay):
+    old, other = relay.moved(relay.place()), relay.place()
+    assert [relay.call(place, key="k").status for place in (old, other, old)] == [308, 201, 422]

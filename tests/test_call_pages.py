@@ -17,6 +17,8 @@ def test_a_copy_from_a_backup_has_old_keys_and_unread_responses(start_cluster, p
         relay = Relay(c, program, receiver=receiver.add_outlets())
         first, others = relay.place(), relay.place()
         assert relay.call(first, key="first").status == 201
+        moved = relay.moved(relay.place())
+        assert relay.call(moved, key="moved", follows=True).status == 201
         with ThreadPoolExecutor(16) as pool:
             assert set(pool.map(lambda n: relay.call(others, key=f"k{n}").status, range(1100))) == {201}
         unread = {name: relay.place(response(201, name.encode() * MIB)) for name in "abcdef"}
@@ -37,8 +39,9 @@ def test_a_copy_from_a_backup_has_old_keys_and_unread_responses(start_cluster, p
         c.keel("vm", "accept", "copy", calls=True)
         c.keel("vm", "start", "copy")
 
-        assert relay.call(first, key="first").verdict == (409, "already-made")
-        assert relay.call(first, key="first", body="other").verdict == (422, "key-reused")
+        for key, place in (("first", first), ("moved", moved)):
+            assert relay.call(place, key=key).verdict == (409, "already-made")
+            assert relay.call(place, key=key, body="other").verdict == (422, "key-reused")
         for name, place in unread.items():
             assert relay.call(place, key=name).sha256 == hashlib.sha256(name.encode() * MIB).hexdigest()
         assert {len(place.arrivals) for place in (first, *unread.values())} == {1}

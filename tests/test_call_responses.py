@@ -8,8 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import test_http_outlets as outlets
 import test_vm_outlets as vm_outlets
 from harness import wait_for
-from https_receiver import Cut, Receiver, make_certificate, reconfigure, response
-from open_bugs import open_bug
+from https_receiver import Cut, Gate, Receiver, make_certificate, reconfigure, response
 from test_http_outlets import MIB, Relay
 from test_restart import REFUSED, keel
 
@@ -17,9 +16,9 @@ c, program, receiver, relay = outlets.c, outlets.program, outlets.receiver, outl
 callee_program, pair = vm_outlets.callee_program, vm_outlets.pair
 
 
-def resolve_as_not_sent(c, vm):
+def resolve_as_not_sent(c, vm, *options):
     [call] = c.keel("vm", "calls", vm)["calls"]
-    return keel(c, "vm", "calls", vm, "--resolve", call["id"], "--as", "not-sent")
+    return keel(c, "vm", "calls", vm, "--resolve", call["id"], "--as", "not-sent", *options)
 
 
 def test_a_body_without_a_length_ends_only_with_close_notify(c, relay):
@@ -28,6 +27,7 @@ def test_a_body_without_a_length_ends_only_with_close_notify(c, relay):
     assert (relay.call(keyed).body, len(keyed.arrivals)) == ("amount=125000", 2)
     assert relay.call(relay.place(Cut(whole[:-3]))).verdict == (504, "in-doubt")
     assert "the status 200" in resolve_as_not_sent(c, relay.name).stderr
+    assert "the status 200" in resolve_as_not_sent(c, relay.name, "--without-proof").stderr
 
 
 def test_a_redirect_leads_back_through_the_outlet_or_names_its_service(relay, receiver):
@@ -137,10 +137,50 @@ def test_a_copys_call_counts_as_sent_once_its_callee_has_forgotten_it(c, pair, t
     assert "no longer knows" in resolve_as_not_sent(c, pair.caller.name).stderr
 
 
-@open_bug("not-sent is accepted for a call that an operator has abandoned, while its callee still handles it")
 def test_an_abandoned_call_that_still_runs_was_sent(c, pair):
     pair.call_and_leave("held")
     [request] = c.keel("vm", "requests", pair.callee.name)["requests"]
     c.keel("vm", "abandon", pair.callee.name, "--client", request["client"])
     wait_for(lambda: pair.caller.calls()[0]["state"] == "in_doubt", "the doubt")
     assert resolve_as_not_sent(c, pair.caller.name).returncode == REFUSED
+
+
+def check_needs_the_operators_word(c, vm):
+    refused = resolve_as_not_sent(c, vm)
+    assert refused.returncode == REFUSED and "--without-proof" in refused.stderr
+    assert resolve_as_not_sent(c, vm, "--without-proof").returncode == 0
+
+
+def test_a_callee_that_hangs_up_gives_no_proof(c, pair):
+    assert pair.call("/?tag=mute&raw", key="mute").verdict == (504, "in-doubt")
+    check_needs_the_operators_word(c, pair.caller.name)
+
+
+def test_a_copy_has_no_proof_of_what_its_original_was_told(c, relay, tmp_path):
+    gate = Gate()
+    relay.call_and_leave(relay.place(gate), key="k")
+    c.keel("vm", "export", relay.name, tmp_path / "export")
+    gate.open()
+    relay.await_answers()
+    c.keel("vm", "delete", relay.name, accept_loss=True)
+    relay.name += "-copy"
+    keel(c, "vm", "import", relay.name, tmp_path / "export")
+    check_needs_the_operators_word(c, relay.name)
+
+
+def test_a_host_that_crashed_with_the_answer_gives_no_proof(start_cluster, program, tmp_path):
+    c, gate = start_cluster(hosts=3, racks=3, lease_members=1), Gate()
+    with Receiver(c, tmp_path) as receiver:
+        relay = Relay(c, program, receiver=receiver.add_outlets())
+        c.wait_until_protected(relay.name)
+        relay.call_and_leave(relay.place(gate), key="k")
+        [sender] = relay.calls()[0]["senders"]
+        c.dev("partition", sender)
+        gate.open()
+        c.dev("kill", sender)
+        c.wait_for_vm(relay.name, lambda vm: vm["calls_in_doubt"], via=sorted(set(c.hosts) - {sender}))
+        c.dev("heal")
+        c.dev("restart", sender)
+        wait_for(lambda: "may still send" not in resolve_as_not_sent(c, relay.name).stderr, "its return")
+        assert relay.calls()
+        check_needs_the_operators_word(c, relay.name)

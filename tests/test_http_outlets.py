@@ -35,6 +35,11 @@ class Relay(Service):
         self.receiver.scripts["/v1" + path] = list(script)
         return SimpleNamespace(path=f"/{outlet}{path}", arrivals=self.receiver.arrivals["/v1" + path])
 
+    def moved(self, to, status=308):
+        """A place that keeps redirecting to another."""
+        _, outlet, path = to.path.split("/", 2)
+        return self.place(*[response(status, b"", f"Location: /v1/{path}")] * 9, outlet=outlet)
+
     def call(self, place, method="POST", body="pay", key=None, **order):
         order |= {"path": getattr(place, "path", place), "method": method, "body": body}
         got = self.json(json.dumps(order | ({"headers": {"Idempotency-Key": key}} if key else {})).encode())

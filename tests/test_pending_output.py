@@ -10,7 +10,6 @@ import pytest
 from cashier import Cashier, root  # noqa: F401
 from harness import wait_for
 from https_receiver import Gate, Receiver, reconfigure, response
-from open_bugs import open_bug
 from test_apply import write_vms
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
@@ -137,11 +136,28 @@ def test_reads_beside_a_payment_do_not_use_up_the_grace(poller, answers):
     test_the_grace_stands_still_for_it(payer)
 
 
-@open_bug("a long poll keeps a program that ignores SIGTERM from being killed")
 def test_a_long_poll_does_not_stop_the_grace(poller):
-    till = poller(POLL_MS="600000", STUBBORN="1")
-    with till.silence():
-        assert till.restart("--grace", 1, "--up-after", 0, "--timeout", 15).returncode == 0
+    till, held = poller(POLL_MS="600000", STUBBORN="1"), []
+
+    def hold(request):
+        held.append(request)
+        time.sleep(8)
+        return response(204, b"")
+
+    till.receiver.scripts["/v1/credit"] = [hold] * 100
+    wait_for(lambda: len(held) > 1, "the poll's renewal")
+    assert till.restart("--grace", 1, "--up-after", 0, "--timeout", 15).returncode == 0
+
+
+def test_the_grace_stands_still_for_a_read_on_which_a_confirmed_payment_waits(poller):
+    till = poller()
+    with ThreadPoolExecutor() as pool, till.silence():
+        till.ask("/check?alice")
+        till.await_output()
+        restart = pool.submit(till.restart, "--grace", 3, "--up-after", 0, "--timeout", 90)
+        till.await_console("closing")
+        time.sleep(4)
+    assert (restart.result().returncode, till.booked()) == (0, ["alice"])
 
 
 def test_a_slow_bank_does_not_excuse_a_release_that_answers_badly(c, root, tmp_path):  # noqa: F811
@@ -205,10 +221,22 @@ def test_a_restart_lets_in_the_call_back_for_which_a_request_waits(c, root):  # 
     assert (restart.result().returncode, till.booked()) == (0, ["alice"])
 
 
-@open_bug("a restart waits for ever for a callee that calls back a program whose port is closed")
 def test_a_call_back_to_a_program_that_has_closed_its_port_does_not_hang_its_restart(c, root):  # noqa: F811
     add_vm_outlets(c, "till", "ledger")
     till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
     Cashier(c, "ledger").create(root, "--outlet", "till", "--env", "OUTLET=till", "--env", "CALLS_BACK=1")
     till.ask("/keep?alice")
     assert till.restart("--up-after", 0, "--grace", 1, "--timeout", 15).returncode != UNKNOWN
+    assert [swap["value"] for swap in owed(c, "till")["swaps"]] == ["alice"]
+
+
+def test_the_grace_stands_still_for_a_callee_that_waits_for_its_bank(c, root):  # noqa: F811
+    add_vm_outlets(c, "ledger")
+    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
+    Cashier(c, "ledger").create(root, "--env", "CALLS_BACK=1")
+    till.ask("/keep?alice")
+    with ThreadPoolExecutor() as pool, stalled_bank(c):
+        restart = pool.submit(till.restart, "--up-after", 0, "--grace", 1, "--timeout", 90)
+        till.await_console("closing")
+        time.sleep(8)  # The grace, and the 5 s for which a program that is owed outcomes is spared.
+    assert (restart.result().returncode, till.booked()) == (0, ["alice"])

@@ -11,6 +11,7 @@ struct Options {
   std::string vm;
   std::string resolve;
   std::string as;
+  bool without_proof = false;
 };
 
 std::string cell(const Json& value) {
@@ -49,7 +50,9 @@ Result<> run(const Cli& cli, ApiClient& api, const Options& options) {
   const std::string target = vm_target(options.vm) + "/calls";
   if (options.as.empty())
     return api.get(target).map([&](const Json& list) { cli.print(list, list_text(list)); });
-  return api.json("POST", fmt::format("{}?resolve={}&as={}", target, url_escape(options.resolve), options.as))
+  return api
+      .json("POST", fmt::format("{}?resolve={}&as={}{}", target, url_escape(options.resolve), options.as,
+                                options.without_proof ? "&without_proof=true" : ""))
       .map([&](const Json& result) {
         cli.print(result,
                   fmt::format("Call {} is resolved as {}. An equal call without a key is now a new one\n",
@@ -71,6 +74,10 @@ void add_vm_calls_command(Cli& cli, CLI::App& vm) {
   resolve->needs(command.add_option("--as", options->as, "Whether it has taken effect at the service")
                      ->check(CLI::IsMember({"sent", "not-sent"}))
                      ->needs(resolve));
+  command
+      .add_flag("--without-proof", options->without_proof,
+                "Takes your word for `not-sent`, although Keel cannot tell how an attempt ended")
+      ->needs(resolve);
 }
 
 }  // namespace keel::cli

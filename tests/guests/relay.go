@@ -22,6 +22,7 @@ type order struct {
 	Chunked            bool // The body has no length.
 	Raw                bool // The body is the whole request, whose response it never reads.
 	Keep               bool // Nor does it close that connection.
+	Follows            bool // Its client follows redirects.
 	Exit               int
 	Computes           bool // From now on, in the background.
 }
@@ -72,7 +73,11 @@ func relay(w http.ResponseWriter, r *http.Request) {
 	for name, value := range o.Headers {
 		request.Header.Set(name, value)
 	}
-	response := must(client.Do(request))
+	sender := client
+	if o.Follows {
+		sender.CheckRedirect = nil
+	}
+	response := must(sender.Do(request))
 	defer response.Body.Close()
 	text := must(io.ReadAll(response.Body))
 	json.NewEncoder(w).Encode(map[string]any{"status": response.StatusCode, "headers": response.Header,

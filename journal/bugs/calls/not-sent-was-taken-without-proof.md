@@ -12,9 +12,17 @@ A copy asks the callee, and refuses if that has the call, has answered it, or co
 
 **Cost.** A copy's calls to a VM cannot be resolved as not sent while that VM has no primary.
 
-**What is left.** A host whose daemon has died cannot report. There the operator's question to the receiver is the only proof.
-
 **Tests.** `CallOutcomes.APrimaryThatIsCutOffReportsWhatItsGuestHadTaken`, `test_a_call_that_another_vm_has_answered_was_sent` and `test_a_copy_asks_the_callee_about_its_originals_call`.
 
 **What the first fix missed.** A second tester (a model) found this. A callee that had forgotten a call counted as never having run it. See `test_a_copys_call_counts_as_sent_once_its_callee_has_forgotten_it`.
-Still open: `not-sent` is accepted after `vm abandon`, while the callee's program may still handle the call. See `test_an_abandoned_call_that_still_runs_was_sent`.
+`not-sent` was also accepted after `vm abandon`, while the callee's program still handled the call, and when the only host that had the answer had crashed.
+
+**Second fix.** The check had asked only whether anything could still be sent. It now asks for proof. Each sender of a call is marked once its report has come, and all must be.
+For a call to a VM, only the callee's word that it never ran it counts, from the very VM to which the call was bound. A copy or a recovered VM has no proof for an HTTPS call.
+Writing each answer to the sender's own disk was considered, but a crash can come before any write.
+
+**Its cost.** Without proof, the operator must add `--without-proof`. That includes calls that a host of 0.5.0 put in doubt. Refusing for good was considered,
+but `sent` would then be the only way on, and a retry would be told that a payment was made which never was.
+A reported attempt with no answer may still have run, and there the operator's question to the receiver remains the only check.
+
+**Its tests.** The last four of tests/test_call_responses.py, and `CallOutcomes.ALateReportOfNoAnswerAllowsNotSent`.

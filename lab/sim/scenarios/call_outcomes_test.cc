@@ -61,6 +61,17 @@ TEST_F(CallOutcomes, APrimaryThatIsCutOffReportsWhatItsGuestHadTaken) {
   EXPECT_TRUE(!resolved && resolved.error().is(reason::kWasAnswered));
 }
 
+TEST_F(CallOutcomes, ALateReportOfNoAnswerAllowsNotSent) {
+  receiver.turns_away = kBadGateway;
+  const uint32_t order = slow_call({}, 100ms);
+  const auto cut = drop(touching(A));
+  wait(10s);
+  ASSERT_EQ(told(order), kInDoubt);
+  lift(cut);
+  wait(5s);
+  EXPECT_TRUE(resolve(Resolution::not_sent));
+}
+
 TEST_F(CallOutcomes, ASuccessorWaitsForTheReportOfAPrimaryThatLives) {
   const uint32_t order = slow_call({}, 12s);
   const auto cut = drop(touching(A));

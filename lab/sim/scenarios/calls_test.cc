@@ -300,9 +300,11 @@ TEST_F(Calling, NotSentIsAllowedOnceThatHostIsDeclaredLost) {
   A.lose_power();
   wait(10s);
   EXPECT_FALSE(resolve(Resolution::not_sent));
+  EXPECT_FALSE(resolve(Resolution::not_sent_without_proof));
   operate.declare_lost(A);
   wait(5s);
-  EXPECT_TRUE(resolve(Resolution::not_sent));
+  EXPECT_TRUE(resolve(Resolution::not_sent).error().is(reason::kUnproven));
+  EXPECT_TRUE(resolve(Resolution::not_sent_without_proof));
   EXPECT_EQ(told(call({}, {&B, &C})), kPaid);
   EXPECT_EQ(applied(), 1);
 }

@@ -47,11 +47,15 @@ void resolve(const Services& services, const Exchange& original) {
   const std::string as = original.parameter("as").value_or("");
   if (as != "sent" && as != "not-sent")
     return original.refuse(fail(Errc::invalid, "as must be sent or not-sent"));
-  on_holder(services, original, [&services, id = *id, as](const Exchange& exchange) {
+  const Result<bool> without_proof = original.flag("without_proof");
+  if (!without_proof) return original.refuse(without_proof.error());
+  const Resolution resolution = as == "sent"     ? Resolution::sent
+                                : *without_proof ? Resolution::not_sent_without_proof
+                                                 : Resolution::not_sent;
+  on_holder(services, original, [&services, id = *id, as, resolution](const Exchange& exchange) {
     const std::string& vm = exchange.names().vm;
     const auto reply = [=] { exchange.reply({{"vm", vm}, {"id", to_string(id)}, {"resolved", as}}); };
-    services.node.resolve_call(vm, id, as == "sent" ? Resolution::sent : Resolution::not_sent,
-                               while_holding<void>(services, exchange.then(reply)));
+    services.node.resolve_call(vm, id, resolution, while_holding<void>(services, exchange.then(reply)));
   });
 }
 
@@ -59,7 +63,7 @@ void resolve(const Services& services, const Exchange& original) {
 
 void add_call_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms/{vm}/calls", on_core(services, list)});
-  router.add({"POST", "/v1/vms/{vm}/calls", on_core(services, resolve), {"resolve", "as"}});
+  router.add({"POST", "/v1/vms/{vm}/calls", on_core(services, resolve), {"resolve", "as", "without_proof"}});
 }
 
 }  // namespace keel::host

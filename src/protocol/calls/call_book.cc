@@ -10,15 +10,16 @@ namespace keel {
 
 KEEL_VALUES(CallStage, CallStage::in_doubt, (0, open), (1, answered), (2, in_doubt));
 KEEL_VALUES(Effect, Effect::may_have_run, (0, may_have_run), (1, none), (2, ran));
-KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields));
-KEEL_FIELDS(CallSender, (1, generation), (2, host));
+KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields), (4, origin), (5, follow_up));
+KEEL_FIELDS(CallSender, (1, generation), (2, host), (400, reported));
 KEEL_FIELDS(Caller, (1, ticket), (2, replaces));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
             (7, key_header), (8, key_lifetime), (9, senders), (10, first_allowed), (11, maybe_sent),
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
             (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
-            (406, replayed), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages));
+            (406, replayed), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
+            (411, lacks_senders));
 
 namespace {
 
@@ -44,6 +45,16 @@ void set_entry(Map& map, const typename Map::key_type& key, CallId id, bool pres
 }
 
 }  // namespace
+
+bool Call::is_known_to_have_run() const { return effect == Effect::ran || is_success(status); }
+
+std::vector<HostId> Call::sending_hosts() const {
+  std::vector<HostId> hosts;
+  for (const CallSender& sender : senders) {
+    if (std::ranges::count(hosts, sender.host) == 0) hosts.push_back(sender.host);
+  }
+  return hosts;
+}
 
 // An import can bring any state at all.
 void CallBook::recall() {
@@ -181,7 +192,8 @@ void CallBook::trim(const std::optional<Overflow>& overflow) {
                                       {&index_.remembered, limits::kRememberedCalls}}) {
     while (settled->size() > most) {
       const Call& oldest = *find(settled->begin()->second);
-      if (overflow && !oldest.key_in_pages && !overflow->keep_key(oldest)) break;
+      if (overflow && oldest.effect != Effect::none && !oldest.key_in_pages && !overflow->keep_key(oldest))
+        break;
       erase(oldest.id);
     }
   }

@@ -18,6 +18,7 @@ enum class Effect : uint8_t { may_have_run, none, ran };
 struct CallSender {
   Generation generation;
   HostId host;
+  bool reported = false;  // It has said how its attempts ended, and none had shown that the call ran.
 };
 
 // A request of the present program whose answer the kernel has yet to take.
@@ -51,6 +52,7 @@ struct Call {
   uint32_t clock_series = 0;        // Of that clock.
   bool maybe_sent = false;          // By any but the last sender.
   bool report_follows = false;      // That one has handed the VM over, and will say how its attempt ended.
+  bool lacks_senders = false;       // An original, or a holder that was given up, may have sent it as well.
 
   std::vector<Caller> callers;
   // Its id on the owed list (devices/debts.h), which no repeat changes. 0 once it is settled: nobody is owed
@@ -73,6 +75,10 @@ struct Call {
   bool key_in_pages = false;
 
   bool is_to_vm() const { return !callee.empty(); }
+  bool is_known_to_have_run() const;
+  std::vector<HostId> sending_hosts() const;  // Each once.
+  // A refusal frees its key, but one that is part of a redirect must be known to the key's next call.
+  bool is_in_redirect() const { return print.follow_up != 0 || print.origin != 0; }
 };
 
 class CallBook {

@@ -24,6 +24,10 @@ struct CallList {
 };
 
 // What an operator has found out from the service.
-enum class Resolution : uint8_t { sent, not_sent };
+enum class Resolution : uint8_t {
+  sent,
+  not_sent,
+  not_sent_without_proof,  // It stands even if Keel cannot tell how each attempt ended.
+};
 
 }  // namespace keel

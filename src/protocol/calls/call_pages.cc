@@ -30,7 +30,7 @@ constexpr size_t kSpareResponseBytes = 4 * limits::kRememberedCallBytes;
 // With its name and its share of the index it takes under 92 bytes, so there is room for 26 million.
 struct KeyRecord {
   uint64_t digest = 0;
-  uint32_t target = 0;
+  uint32_t target_or_origin = 0;
   uint32_t all_fields = 0;
   uint32_t status = 0;
   Seconds expiry{};
@@ -71,7 +71,7 @@ bool CallPages::add_key(const Call& call) {
   if (call.key_expiry < clock()) return true;
   if (!keys_.can_take(kNameBytes + sizeof(KeyRecord))) return false;
   const KeyRecord record{call.digest,
-                         call.print.target,
+                         call.print.origin != 0 ? call.print.origin : call.print.target,
                          call.print.all_fields,
                          call.status,
                          std::chrono::ceil<Seconds>(call.key_expiry),
@@ -87,11 +87,13 @@ std::optional<Call> CallPages::with_key(const std::string& outlet, const std::st
   if (!entry) return std::nullopt;
   const auto record = start_of<KeyRecord>(entry->value());
   if (record.expiry < clock()) return std::nullopt;
+  CallPrint print{.all_fields = record.all_fields};
+  (record.target_or_origin % 2 == 1 ? print.target : print.origin) = record.target_or_origin;
   return Call{.outlet = outlet,
               .stage = CallStage::answered,
               .effect = Effect::ran,
               .digest = record.digest,
-              .print = {record.target, record.all_fields},
+              .print = print,
               .first_allowed = record.first_allowed,
               .clock_series = record.clock_series,
               .status = record.status,

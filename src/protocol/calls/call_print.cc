@@ -14,7 +14,7 @@ namespace {
 // A date such as Value-Date is part of a payment, so only those that say when a request was sent are here.
 constexpr auto kVaryingNames = std::to_array<std::string_view>(
     {"idempotency-key", "date", "x-date", "x-amz-date", "x-goog-date", "x-ms-date", "v-c-date", "user-agent",
-     "accept-encoding", "amz-sdk-request", "dpop", "newrelic", "x-goog-api-client"});
+     "accept-encoding", "amz-sdk-request", "dpop", "newrelic", "x-goog-api-client", "referer"});
 // Whole words of a name.
 constexpr auto kVaryingWords = std::to_array<std::string_view>(
     {"-timestamp-",      "-signature-",     "-nonce-",     "-trace-",       "-traceid-",
@@ -77,10 +77,10 @@ CallPrint print_of(const CallRequest& request, const CallTerms& terms) {
 
 std::string difference(const CallPrint& first, bool has_same_digest, const CallRequest& request,
                        const CallTerms& terms) {
-  if (first.target == 0) return has_same_digest ? "" : "another method, path or body";
+  if (first.target == 0 && !has_same_digest) return "another method, path or body";
+  if (first.target == 0 && first.origin == 0) return "";
   const CallPrint second = print_of(request, terms);
-  if (second.target != first.target) return "another method or path";
-  if (!has_same_digest) return "another body";
+  if (!has_same_digest) return second.target != first.target ? "another method or path" : "another body";
   if (second.all_fields == first.all_fields) return "";
   const auto is_new = [&](const CallField& field) {
     return is_compared(field, terms) && std::ranges::count(first.fields, hash_of(field)) == 0;

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 namespace {
@@ -129,6 +130,22 @@ void put_key(CallRequest& request, const std::string& key_header, const std::str
 
 uint64_t digest_of(const std::string& outlet, const CallRequest& request) {
   return hash64(request.body, hash64(fmt::format("{} {} {}", outlet, request.method, request.target)));
+}
+
+std::optional<size_t> find_location(std::string_view response) {
+  constexpr std::string_view kName = "\r\nlocation: ";
+  const std::string_view head = response.substr(0, response.find("\r\n\r\n"));
+  const auto name = std::ranges::search(head, kName, {}, lower);
+  return name.empty() ? std::nullopt : std::optional<size_t>(name.end() - head.begin());
+}
+
+uint64_t digest_after_redirect(const std::string& outlet, CallRequest request, std::string_view response) {
+  std::string_view location = response.substr(find_location(response).value_or(response.size()));
+  location = location.substr(0, location.find_first_of("#\r"));
+  const std::string root = http_guest::outlet_url() + '/' + outlet;
+  if (!location.starts_with(root)) return 0;
+  request.target = location.substr(root.size());
+  return digest_of(outlet, request);
 }
 
 std::string to_string(CallId id) { return fmt::format("{}.{}", id.generation, id.number); }

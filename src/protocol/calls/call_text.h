@@ -1,6 +1,8 @@
 // The text of calls: a guest's request, which is not trusted, and the responses that Keel gives by itself.
 #pragma once
 
+#include <optional>
+
 #include "base/result.h"
 #include "protocol/ports/call_outlet.h"
 
@@ -20,9 +22,14 @@ Result<std::string> key_in(const CallRequest& request, const std::string& key_he
 void put_key(CallRequest& request, const std::string& key_header, const std::string& key);
 // Of all but the fields, which call_print.h compares.
 uint64_t digest_of(const std::string& outlet, const CallRequest& request);
+// Likewise for the request that a client sends if it follows this response. 0 if that leaves the outlet.
+uint64_t digest_after_redirect(const std::string& outlet, CallRequest request, std::string_view response);
+std::optional<size_t> find_location(std::string_view response);  // Where that field's value begins.
 
+// One that asks for the same request at another place.
+inline bool is_redirect(uint32_t status) { return status == 307 || status == 308; }
 // Whether a response with this status shows that its own attempt had no effect.
-inline bool is_refusal(uint32_t status) { return status / 100 == 4 || status == 307 || status == 308; }
+inline bool is_refusal(uint32_t status) { return status / 100 == 4 || is_redirect(status); }
 // Or that the call has taken effect, whichever attempt brought that about.
 inline bool is_success(uint32_t status) { return status / 100 == 2 || status == 303; }
 

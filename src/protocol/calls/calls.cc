@@ -67,6 +67,7 @@ void Calls::resume_after_loss(bool is_copy) {
   for (auto [id, call] : std::map(book_.all())) {
     if (call.stage == CallStage::answered || !call.has_effect) continue;
     if (is_copy) call.senders.clear();  // Whoever accepts a copy answers for its original.
+    call.lacks_senders = true;
     if (const auto& origin = journal_.state().origin;
         is_copy && origin && call.is_to_vm() && !call.original_id)
       std::tie(call.original, call.original_id) = std::pair(origin->name, origin->id);
@@ -139,6 +140,7 @@ void Calls::made(GuestCall news) {
   if (call.callee == record_.name)
     return refuse(news, CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
   if (call.has_effect) {
+    ++requests_with_effect_;
     Result<std::string> key = key_in(*request, terms.key_header);
     if (!key) return refuse(news, CallError::invalid, key.error().message);
     call.digest = digest_of(name, *request);
@@ -166,6 +168,12 @@ void Calls::made(GuestCall news) {
   add(std::move(call), std::move(news.request), key_is_free);
 }
 
+uint64_t Calls::outputs_made() const {
+  uint64_t count = requests_with_effect_;
+  for (const auto& [outlet, stream] : journal_.state().streams) count += stream.issued();
+  return count;
+}
+
 void Calls::note_request(Call& call, uint64_t serial) {
   call.debt != 0 ? debts_.note_repeat(call.debt, serial) : void(call.debt = debts_.note_call(serial));
 }
@@ -186,6 +194,8 @@ void Calls::add(Call call, std::string request, bool key_is_free) {
   if (call.key.empty() && !call.key_header.empty()) call.key = random_key(context_.ports.clock);
   if (call.is_to_vm()) call.lane = lanes_.with_room(call.callee);
   begin(call);
+  if (!call.has_effect)
+    open_.at(id).expected_wait = polls_.expected_wait(call.outlet, request, outputs_made());
   if (!key_is_free) unchecked_.insert(id);
   const bool may_leave = call.is_to_vm() ? bind(call)
                                          : !call.key_header.empty() ||
@@ -271,6 +281,11 @@ void Calls::store_answer(Call call) {
   call.senders.clear();
   call.key_header.clear();
   if (!call.key_is_programs) call.key.clear();
+  // A holder of 0.5.0 would take a refusal that is kept for the key's outcome.
+  if (call.key_is_programs && is_redirect(answer.status) && context_.level() >= kEighthLevel) {
+    call.print.follow_up = digest_after_redirect(
+        call.outlet, parse_call(book_.request(call.id)).value_or(CallRequest{}), answer.response.view());
+  }
   const bool is_wanted = call.key_is_programs || !call.callers.empty();
   file_answered(std::move(call), std::string(is_wanted ? answer.response.view() : ""));
 }
@@ -284,6 +299,7 @@ void Calls::drop_read(const Call& call) {
 
 void Calls::program_ended() {
   awaiting_pages_.clear();
+  polls_ = {};
   std::vector<Call> refusals;
   std::vector<CallId> its_own;
   for (const auto& [id, call] : book_.all()) {

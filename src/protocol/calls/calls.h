@@ -19,6 +19,7 @@
 #include "protocol/calls/call_list.h"
 #include "protocol/calls/call_pages.h"
 #include "protocol/calls/call_text.h"
+#include "protocol/calls/long_polls.h"
 #include "protocol/calls/vm_calls.h"
 #include "protocol/devices/debts.h"
 
@@ -112,6 +113,7 @@ class Calls {
     uint32_t last_status = 0;              // A success stays.
     Effect effect = Effect::may_have_run;  // Once it is answered.
     std::optional<CallId> sent_as;         // For a read whose own number its callee has forgotten.
+    Duration expected_wait{};              // Not 0 if it renews a long poll.
   };
 
   // And of an outlet.
@@ -141,6 +143,7 @@ class Calls {
   void store_answer(Call call);
   void drop_read(const Call& call);
   void owe_refusal(Call refusal);
+  uint64_t outputs_made() const;  // It rises with each swap, and each request that has an effect.
   CallId next_id() { return {record_.generation, ++last_number_}; }
 
   // calls_keys.cc
@@ -188,6 +191,7 @@ class Calls {
   void keep_until_commit(const Call& call, const Attempt& attempt);
   void leave_flights();
   void leave_uncommitted();
+  void note_reported(Call call, Generation sender);
   void note_late_report(Call call, const CallReport& report);
 
   // calls_to_vms.cc
@@ -230,6 +234,8 @@ class Calls {
   size_t uncommitted_uncut_ = 0;
   std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
   CallLanes lanes_;
+  LongPolls polls_;
+  uint64_t requests_with_effect_ = 0;
   std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;
   std::set<std::string> unreached_;  // Outlets at which the latest attempt found no connection.
   uint64_t last_number_ = 0;

@@ -4,11 +4,6 @@
 #include "protocol/wire/reasons.h"
 
 namespace keel {
-namespace {
-
-constexpr Duration kOverdue = 400ms;
-
-}  // namespace
 
 std::string Calls::what_happened(const Call& call) const {
   const Open& open = open_.at(call.id);
@@ -30,7 +25,9 @@ void Calls::doubt(Call call, const std::string& why, CallError error) {
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
   const Open& open = open_.at(call.id);
-  if (open.last_status != 0) keep_until_commit(call, {Delivery::unknown, why, open.last_status});
+  if (open.last_status != 0 || is_mine(call))
+    keep_until_commit(call, {Delivery::unknown, why, open.last_status});
+  if (is_mine(call)) call.senders.back().reported = true;
   call.stage = CallStage::in_doubt;
   call.effect = open.effect;
   call.status = open.last_status;
@@ -54,7 +51,7 @@ OutletNames Calls::outlets_in_use() const {
 bool Calls::cannot_reach(const std::string& outlet) const {
   return unreached_.contains(outlet) &&
          std::ranges::any_of(open_, [&, now = context_.now()](const auto& open) {
-           return now - open.second.since > kOverdue && book_.find(open.first)->outlet == outlet;
+           return now - open.second.since > kCallOverdue && book_.find(open.first)->outlet == outlet;
          });
 }
 
@@ -89,7 +86,11 @@ std::map<std::string, PendingCalls> Calls::pending() const {
         call.has_effect
             ? std::max(open.since, route.effect_ended_at)
             : std::max(std::min(open.since, route.given_up_since.value_or(open.since)), route.ended_at);
-    if (!call.callers.empty() && context_.now() - silent_since > kOverdue) all[call.outlet].awaited = true;
+    const bool is_polling = open.wait == 0s &&
+                            context_.now() < open.since + open.expected_wait + kCallOverdue &&
+                            open.expected_wait > 0s;
+    if (!call.callers.empty() && !is_polling && context_.now() - silent_since > kCallOverdue)
+      all[call.outlet].awaited = true;
   }
   return all;
 }
@@ -123,11 +124,11 @@ CallList Calls::list() const {
                       .in_doubt = in_doubt,
                       .key = secrets.hide(call.key),
                       .request = parse_call(book_.request(id)).value_or(CallRequest{}),
+                      .senders = call.sending_hosts(),
                       .status = in_doubt ? call.status : open_.at(id).last_status,
                       .why = in_doubt ? call.why : what_happened(call)};
     for (std::string* text : {&listed.request.target, &listed.request.body}) *text = secrets.hide(*text);
     for (CallField& field : listed.request.fields) field.value = secrets.hide(field.value);
-    for (const CallSender& sender : call.senders) listed.senders.push_back(sender.host);
     list.calls.push_back(std::move(listed));
   }
   return list;
@@ -144,7 +145,7 @@ Result<> Calls::resolve(CallId id, Resolution resolution) {
     return fail(Errc::conflict, reason::kNotInDoubt, "call {} is not in doubt, or has been resolved already",
                 to_string(id));
   const bool was_sent = resolution == Resolution::sent;
-  if (!was_sent && (known->effect == Effect::ran || is_success(known->status))) {
+  if (!was_sent && known->is_known_to_have_run()) {
     return fail(Errc::conflict, reason::kWasAnswered, "call {} was sent: {}", to_string(id),
                 known->status == 0 ? known->why
                                    : fmt::format("the service answered with the status {}", known->status));

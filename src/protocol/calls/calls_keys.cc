@@ -20,6 +20,18 @@ std::string key_reused(const Call& first, std::string_view difference) {
                      difference, fate_of(first));
 }
 
+// A client that has followed a redirect begins again at the first place when it retries.
+bool led_to(const Call& first, const Call& call) {
+  return first.print.origin != 0 && first.print.origin == origin_of(call.digest) &&
+         first.digest != call.digest && first.print.all_fields == call.print.all_fields;
+}
+
+// Of a call that takes over the first one's key.
+uint32_t origin_after(const Call& first, const Call& call) {
+  if (call.digest != first.print.follow_up) return call.digest == first.digest ? first.print.origin : 0;
+  return first.print.origin != 0 ? first.print.origin : origin_of(first.digest);
+}
+
 }  // namespace
 
 std::string Calls::already_made(const Call& first) {
@@ -30,6 +42,7 @@ std::string Calls::already_made(const Call& first) {
 }
 
 std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
+  if (led_to(first, call)) return "";
   return difference(first.print, first.digest == call.digest, request, terms_of(call.outlet));
 }
 
@@ -50,6 +63,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   }
   if (const std::string why = why_no_room(call); !why.empty())
     return call.effect == Effect::ran ? join(std::move(first), news) : refuse(news, CallError::not_sent, why);
+  call.print.origin = origin_after(first, call);
   if (difference.empty()) {  // It takes the first one's place, on the owed list too.
     call.debt = first.debt;
     call.key_in_pages = first.key_in_pages;
@@ -66,11 +80,12 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
 // A service with keys gives a resend the response that Keel has dropped, while it surely knows the key.
 bool Calls::fetch(Call& call, const Call& first) const {
   if (call.key_header.empty() || first.status == 0 || !clock_.is_set() ||
-      first.clock_series != series_of(call))
+      first.clock_series != series_of(call) || led_to(first, call))
     return false;
   Call resend = call;
   resend.effect = Effect::ran;
   resend.status = first.status;
+  resend.print.origin = first.print.origin;
   resend.maybe_sent = true;
   resend.first_allowed = first.first_allowed;
   resend.clock_series = first.clock_series;
@@ -166,7 +181,8 @@ bool Calls::is_owed(const Call& call) const {
 
 void Calls::file_answered(Call call, std::optional<std::string> response) {
   if (call.callers.empty() && !is_owed(call)) {
-    if (!call.key_is_programs || call.effect == Effect::none) return book_.erase(call.id);
+    if (!call.key_is_programs || (call.effect == Effect::none && !call.is_in_redirect()))
+      return book_.erase(call.id);
     if (call.key_expiry == 0s) call.key_expiry = pages_->expiry_from_now(call);
     call.ticket = call.debt = call.paged_bytes = 0;
     call.unattended = false;

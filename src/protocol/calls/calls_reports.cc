@@ -77,6 +77,7 @@ bool Calls::on(const CallReport& report) {
   if (attempt.delivery == Delivery::pending) return false;
   const Call* known = book_.find(report.call);
   if (known == nullptr || known->senders.empty() || known->stage == CallStage::answered) return true;
+  if (!is_success(attempt.status)) note_reported(*known, report.sender);
   if (known->stage == CallStage::in_doubt) {
     note_late_report(*known, report);
     return true;
@@ -104,6 +105,11 @@ bool Calls::on(const CallReport& report) {
   on_attempt(report.call, attempt);
   route.reached_at = reached_at;  // That connection was another host's.
   return true;
+}
+
+void Calls::note_reported(Call call, Generation sender) {
+  for (CallSender& each : call.senders) each.reported = each.reported || each.generation == sender;
+  book_.put(std::move(call));
 }
 
 // The program has been told that nobody knows, and may have acted on that. So this only informs the operator.

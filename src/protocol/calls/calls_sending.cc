@@ -137,8 +137,14 @@ void Calls::claim(Call& call) {
     call.first_allowed = clock_.stamp();
     call.clock_series = series_of(call);
   }
-  // One answer of a host shows that all its generations have ceased to send.
-  std::erase_if(call.senders, [this](const CallSender& sender) { return sender.host == context_.self(); });
+  // One answer of a host shows that all its generations have ceased to send. And a daemon that can report for
+  // the oldest of them has lived through the others.
+  const auto is_here = [this](const CallSender& sender) { return sender.host == context_.self(); };
+  const auto oldest = std::ranges::find_if(
+      call.senders, [&](const CallSender& sender) { return is_here(sender) && !sender.reported; });
+  std::erase_if(call.senders,
+                [&, kept = oldest != call.senders.end() ? oldest->generation : Generation{}](
+                    const CallSender& sender) { return is_here(sender) && sender.generation != kept; });
   call.senders.push_back({record_.generation, context_.self()});
   call.report_follows = false;
 }
@@ -282,6 +288,11 @@ void Calls::answer(const Call& call, Effect effect) {
     route.effect_ended_at = route.ended_at;
     route.pause = {};
     route.trial.reset();
+  } else {
+    // A read that has failed was late for another reason.
+    const bool was_held = open.wait == 0s && (last.status < 400 || last.status == 408);
+    polls_.note_answer(call.outlet, book_.request(call.id), was_held ? route.ended_at - open.since : 0s,
+                       outputs_made());
   }
   open.effect = effect;
   if (last.response.empty()) {

@@ -2,7 +2,6 @@
 //
 // Only one VM's inbox can know a repeat. So a call is bound to its callee's id in the checkpoint that names
 // its sender, and passes to a later VM of that name only if no attempt can have arrived.
-#include <boost/algorithm/string/find.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "protocol/calls/calls.h"
@@ -15,9 +14,7 @@ namespace {
 
 // The callee's program knows itself by its VM's name, and the caller's knows it by the outlet's URL.
 void lead_back(std::string& head, const Call& call) {
-  const auto name = boost::ifind_first(head, "\r\nLocation: ");
-  if (name.empty()) return;
-  const size_t begin = name.end() - head.begin();
+  const size_t begin = find_location(head).value_or(head.size());
   const std::string_view location = std::string_view(head).substr(begin);
   const std::string origin = "http://" + call.callee;
   const bool is_path = location.starts_with('/') && !location.starts_with("//");

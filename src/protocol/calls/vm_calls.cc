@@ -17,7 +17,7 @@ struct CalleesWord {
   CallAtCallee call = CallAtCallee::untold;
 };
 KEEL_VALUES(CallAtCallee, CallAtCallee::untold, (0, untold), (1, unheard_of), (2, open), (3, ran),
-            (4, closed), (5, forgotten));
+            (4, refused), (5, forgotten), (6, unanswered));
 KEEL_FIELDS(CalleesWord, (400, call));
 
 namespace {
@@ -34,11 +34,18 @@ CallAtCallee at_callee(const Fate& fate) {
   if (fate.state == Fate::State::not_run) return CallAtCallee::unheard_of;
   if (fate.state == Fate::State::queued || fate.state == Fate::State::taken) return CallAtCallee::open;
   if (fate.state == Fate::State::too_old) return CallAtCallee::forgotten;
-  if (!fate.reply) return CallAtCallee::closed;
+  if (!fate.reply) return CallAtCallee::unanswered;
   const ServiceReply reply = read_service_reply(*fate.reply, false);
-  const bool ran = reply.kind == ServiceReply::Kind::too_large ||
-                   (reply.kind == ServiceReply::Kind::response && !is_refusal(reply.status));
-  return ran ? CallAtCallee::ran : CallAtCallee::closed;
+  switch (reply.kind) {
+    case ServiceReply::Kind::response:
+      return is_refusal(reply.status) ? CallAtCallee::refused : CallAtCallee::ran;
+    case ServiceReply::Kind::not_run:
+      return CallAtCallee::refused;
+    case ServiceReply::Kind::too_large:
+      return CallAtCallee::ran;
+    default:
+      return CallAtCallee::unanswered;
+  }
 }
 
 }  // namespace

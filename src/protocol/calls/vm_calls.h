@@ -36,7 +36,7 @@ std::string encode_ended(std::vector<uint64_t> numbers);
 std::vector<uint64_t> decode_ended(std::string answer);
 
 // A copy's question about a call of its original, whose answer says whether that can run or has.
-enum class CallAtCallee : uint8_t { untold, unheard_of, open, ran, closed, forgotten };
+enum class CallAtCallee : uint8_t { untold, unheard_of, open, ran, refused, forgotten, unanswered };
 Submission copys_question(const Call& call);
 bool is_copys_question(const Submission& submission);
 std::string encode_at_callee(const Fate& fate);

@@ -1,5 +1,8 @@
 // Listing and resolving a VM's calls. Nothing fences an earlier holder at an HTTP outlet: one that froze just
 // before its write may send the call whenever it wakes. So "not sent" needs a word from each that might.
+//
+// It also needs proof that Keel has missed no sign that the call ran: each sender's report, or a called VM's
+// word that its program never had the call. Only an operator who says so can do without that.
 #include "protocol/calls/calls.h"
 #include "protocol/node/parts.h"
 #include "protocol/wire/reasons.h"
@@ -33,10 +36,43 @@ void check_lost(LeaseStore& leases, std::vector<HostId> hosts, const Callback<>&
   });
 }
 
+tl::unexpected<Error> unproven(const Call& call, const std::string& why) {
+  return fail(
+      Errc::conflict, reason::kUnproven,
+      "nothing shows that call {} was not sent: {}. Make sure that the receiver is no longer working on "
+      "it, and that its books lack it. Then add `--without-proof`",
+      to_string(call.id), why);
+}
+
+// A daemon keeps an answer only in its memory until that is committed.
+Result<> check_reports(const Call& call) {
+  if (call.is_to_vm() || call.lacks_senders || call.senders.empty()) return unproven(call, call.why);
+  const auto silent = std::ranges::find(call.senders, false, &CallSender::reported);
+  if (silent == call.senders.end()) return {};
+  return unproven(call, fmt::format("{} may have had its answer, and can no longer say", silent->host));
+}
+
+// Another VM of the callee's name knows nothing of what that one ran.
+void check_unheard_of(Directory& directory, const Call& call, const Callback<>& done) {
+  read_present_id(directory, call.original, [&directory, call, done](const Result<VmId>& original) {
+    if (!original) return done(pass_on(original));
+    if (*original == call.original_id) {
+      return done(fail(Errc::conflict, reason::kMayStillSend, "its original, {}, may still send this call",
+                       call.original));
+    }
+    read_present_id(directory, call.callee, [call, done](const Result<VmId>& callee) {
+      if (!callee) return done(pass_on(callee));
+      if (*callee == call.callee_id) return done({});
+      done(unproven(call, fmt::format("it may have gone to an earlier VM named {}", call.callee)));
+    });
+  });
+}
+
 // No host of a copy has sent its original's calls, but the original may have, or may yet.
 void check_with_callee(Context& context, const Call& call, const Callback<>& done) {
   const auto answered = [&context, call, done](Result<std::string> answer) {
-    if (!answer && answer.error().code == Errc::not_found) return done({});
+    if (!answer && answer.error().code == Errc::not_found)
+      return done(unproven(call, fmt::format("there is no VM {} to ask", call.callee)));
     switch (answer ? decode_at_callee(std::move(*answer)) : CallAtCallee::untold) {
       case CallAtCallee::untold:
         return done(
@@ -51,19 +87,14 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
         return done(fail(Errc::conflict, reason::kWasAnswered, "call {} was sent: the VM {} has answered it",
                          to_string(call.id), call.callee));
       case CallAtCallee::forgotten:
-        return done(fail(Errc::conflict, reason::kWasAnswered,
-                         "the VM {} may have answered this call, and no longer knows. Resolve it as sent, "
-                         "and if its books lack it, make it again with a new key",
-                         call.callee));
-      case CallAtCallee::closed:
+        return done(
+            unproven(call, fmt::format("the VM {} may have answered it, and no longer knows", call.callee)));
+      case CallAtCallee::unanswered:
+        return done(unproven(call, fmt::format("the VM {} took it, and gave no response", call.callee)));
+      case CallAtCallee::refused:
         return done({});
       case CallAtCallee::unheard_of:
-        return read_present_id(context.directory, call.original, [call, done](const Result<VmId>& present) {
-          if (!present) return done(pass_on(present));
-          if (*present != call.original_id) return done({});
-          done(fail(Errc::conflict, reason::kMayStillSend, "its original, {}, may still send this call",
-                    call.original));
-        });
+        return check_unheard_of(context.directory, call, done);
     }
   };
   context.submit(copys_question(call), answered, nullptr);
@@ -80,18 +111,22 @@ void Node::resolve_call(const std::string& name, CallId id, Resolution resolutio
   const Primary* asked = parts_->primary(name);
   if (asked == nullptr || !asked->leased()) return done(no_primary());
   const Generation generation = asked->generation();
-  const auto resolve = [=, this](const Result<>& allowed) {
-    if (!allowed) return done(allowed);
+  const auto resolve = [=, this](Result<> allowed) {
     Primary* primary = parts_->primary(name);
     if (primary == nullptr || primary->generation() != generation) return done(no_primary());
+    const Call* now = primary->calls().in_doubt(id);
+    if (allowed && now != nullptr && resolution != Resolution::sent && !now->original_id)
+      allowed = check_reports(*now);
+    // The primary has a better reason to refuse one that has run.
+    const bool needs_proof =
+        resolution == Resolution::not_sent && now != nullptr && !now->is_known_to_have_run();
+    if (!allowed && (needs_proof || !allowed.error().is(reason::kUnproven))) return done(allowed);
     primary->resolve_call(id, resolution, done);
   };
   const Call* call = asked->calls().in_doubt(id);
   if (call == nullptr || resolution == Resolution::sent) return resolve({});
   if (call->original_id) return check_with_callee(parts_->context, *call, resolve);
-  std::vector<HostId> hosts;
-  hosts.reserve(call->senders.size());
-  for (const CallSender& sender : call->senders) hosts.push_back(sender.host);
+  std::vector<HostId> hosts = call->sending_hosts();
   survey(hosts, name, kSurveyWait, [=, this](const std::map<HostId, HostReport>& reports) mutable {
     std::erase_if(hosts, [&](const HostId& host) {
       return reports.contains(host) && has_ceased(reports.at(host), name, generation);

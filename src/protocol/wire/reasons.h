@@ -88,6 +88,7 @@ inline constexpr Reason kNotInDoubt{"not_in_doubt"};
 inline constexpr Reason kMayStillSend{
     "may_still_send"};  // An earlier primary has not shown that it has ceased.
 inline constexpr Reason kWasAnswered{"was_answered"};
+inline constexpr Reason kUnproven{"unproven"};  // Keel cannot tell how one of its attempts ended.
 
 // Copying files. A copy into a VM may also get kAlreadyRestarting or kOldKernel.
 inline constexpr Reason kNoSuchPath{"no_such_path"};
