@@ -42,7 +42,9 @@ void Nemesis::strike_site(const std::string& site) {
 
 void Nemesis::relent() {
   lifetime_.renew();
-  for (Host* host : std::exchange(drained_, {})) host->crash();
+  for (Host& host : world_.hosts) {  // The set's own order is that of the heap, which no seed fixes.
+    if (drained_.erase(&host) > 0) host.crash();
+  }
   world_.heal();
 }
 
