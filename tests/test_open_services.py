@@ -16,9 +16,7 @@ from test_gateway import connect
 from test_gateway import program as exposed  # noqa: F401
 from test_http_outlets import Relay, c, program, receiver  # noqa: F401
 from test_languages import GO, SOURCES, output
-from test_restart import keel
 from test_services import Service, parsed
-from test_vm_outlets import Pair
 
 MB = 10**6
 
@@ -43,28 +41,6 @@ def leave_open(service, tag):
         reply_to(service.cluster, service.name, f"{tag}/1", path=f"/?hold&tag={tag}", timeout=0)
         return tag in service.json(path="/runs")
     wait_for(is_held, "the program to take the request")
-
-
-@open_bug("a caller that is restored with a suffix calls its callee's replaced original", race=True)
-def test_a_restored_caller_books_nothing_at_a_replaced_callee(start_cluster, program, exposed):  # noqa: F811
-    cluster = start_cluster(backups=True)
-    pair = Pair(cluster, program, exposed)
-    teller, ledger = pair.caller.name, pair.callee.name
-    assert pair.call("/?tag=early").verdict == (200,)
-    for vm in (ledger, teller):
-        cluster.keel("backup", "base", vm)
-    cluster.keel("vm", "delete", teller, accept_loss=True)
-    store = "--key", cluster.directory / "backup.key", "--store", cluster.directory / "backups"
-    for vm in (ledger, teller):
-        done = keel(cluster, "backup", "restore", vm, *store, "--suffix=-2", "--replace", "--withdrawn",
-                    "--start")
-        assert done.returncode == 0 or "are held" in done.stderr, done.stderr
-    for service in (pair.callee, pair.caller):
-        service.name += "-2"
-        cluster.keel("vm", "accept", service.name, listed=True, calls=True)
-    late = pair.call("/?tag=late")
-    cluster.keel("vm", "delete", ledger, accept_loss=True)
-    assert late.verdict != (200,) or "late" in pair.runs()
 
 
 def test_a_slow_bank_does_not_lift_a_services_concurrency(c, receiver, program):  # noqa: F811

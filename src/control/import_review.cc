@@ -229,7 +229,25 @@ class Review : public std::enable_shared_from_this<Review> {
     }
   }
 
-  void services_answered() { replacing() && !origin_.end && !trouble_ ? replace_original() : decide(); }
+  void services_answered() {
+    if (trouble_) return decide();
+    if (!origin_.end) return replacing() ? replace_original() : decide();
+    original_.fate == Fate::present ? close_original() : decide();
+  }
+
+  // Its fences stop only its swaps. Clients and other VMs still find it under its name, and whatever it
+  // booked for them would be lost with it.
+  void close_original() {
+    const auto close = [id = origin_.id, copy = name()](const VmRecord& record) -> Result<Goal> {
+      Goal goal = record.goal;
+      if (record.id == id && !goal.deleted && goal.replaced_by.empty()) goal.replaced_by = copy;
+      return goal;
+    };
+    node_.change_goal(origin_.name, close, [this, self = shared_from_this()](const Result<VmRecord>& closed) {
+      if (!closed && closed.error().code != Errc::not_found) trouble_ = {kLeaseStore, closed.error().message};
+      decide();
+    });
+  }
 
   // A fence cannot be undone, so it comes last: every service has answered, and the copy must be whole on
   // three disks.

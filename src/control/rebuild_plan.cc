@@ -203,6 +203,7 @@ struct Planner {
                        !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
     record.goal.labels = latest_labels(known ? &*old : nullptr, traces.witnesses);
     if (known) record.goal.prefer_site = old->goal.prefer_site;
+    if (known) record.goal.replaced_by = old->goal.replaced_by;
     // It may have grown since that record, and since some of the replicas last heard.
     for (const Found& each : traces.replicas) record.sizes = larger_of(record.sizes, each.replica->sizes);
     record.members.clear();

@@ -196,7 +196,9 @@ std::string Primary::why_closed() const {
   if (!state.halted.empty()) return "the VM is halted: " + state.halted;
   if (state.import.open) return "the VM is being imported";
   if (state.exit && !restart_ && !policy_restarts()) return "the VM's guest has exited";
-  return group_.record().goal.run ? "" : "the VM is stopped";
+  const Goal& goal = group_.record().goal;
+  if (!goal.replaced_by.empty()) return "the VM has been replaced by its copy " + goal.replaced_by;
+  return goal.run ? "" : "the VM is stopped";
 }
 
 void Primary::submit(Submission submission, Callback<std::string> done,

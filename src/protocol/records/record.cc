@@ -30,6 +30,7 @@ Goal take_goal(json& in) {
   if (in.contains("stand_in")) goal.stand_in = take_spare(take(in, "stand_in"));
   goal.labels = take_or(in, "labels", json::object()).get<Labels>();
   goal.prefer_site = take_or(in, "prefer_site", "");
+  goal.replaced_by = take_or(in, "replaced_by", "");
   return goal;
 }
 
@@ -177,6 +178,7 @@ std::string encode_record(const VmRecord& record) {
   if (record.goal.stand_in) goal["stand_in"] = spare_json(*record.goal.stand_in);
   if (!record.goal.labels.empty()) goal["labels"] = record.goal.labels;
   if (!record.goal.prefer_site.empty()) goal["prefer_site"] = record.goal.prefer_site;
+  if (!record.goal.replaced_by.empty()) goal["replaced_by"] = record.goal.replaced_by;
   json known{{"format", kFormat},
              {"name", record.name},
              {"id", to_hex(record.id.value)},

@@ -56,6 +56,7 @@ struct Goal {
   std::optional<Spare> stand_in;  // The one that the holder has called in.
   Labels labels;                  // Only for operators to choose VMs by.
   std::string prefer_site;        // Where the controller keeps the primary while it can. Empty for anywhere.
+  std::string replaced_by;  // The copy that has taken its place for good, so that it takes no more requests.
 
   // Spares suit only the hosts that they were chosen for, so this drops them if the hosts differ.
   void set_hosts(std::vector<HostId> wanted);
