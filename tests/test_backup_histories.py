@@ -5,13 +5,12 @@ import re
 import shutil
 import subprocess
 import time
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
 from backup_store import Store, await_backups
 from harness import BUILD, wait_for
-from open_bugs import open_bug
 from test_backup_choices import SKEWED_CLOCK, pay
 from test_backup_stores import books_in
 from test_backups import FAILED, REFUSED, create, objects, pay_and_back_up
@@ -38,10 +37,14 @@ def restorable(store, **options):
     return [vm["name"] for vm in store.run("verify", "name=*", **options)["vms"]]
 
 
-def create_tellers_beside_a_wrong_clock(c, skew, tmp_path):
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DSKEW={skew}", "-xc", "-", "-o", tmp_path / "clock.so"],
+def restart_with_clock(c, host, skew, tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DSKEW={skew}", "-xc", "-", "-o", tmp_path / f"{skew}.so"],
                    input=SKEWED_CLOCK, text=True, check=True)
-    restart_with(c, "h2", f"env LD_PRELOAD={tmp_path}/clock.so ASAN_OPTIONS=verify_asan_link_order=0")
+    restart_with(c, host, f"env LD_PRELOAD={tmp_path}/{skew}.so ASAN_OPTIONS=verify_asan_link_order=0")
+
+
+def create_tellers_beside_a_wrong_clock(c, skew, tmp_path):
+    restart_with_clock(c, "h2", skew, tmp_path)
     for name in TELLERS:
         c.create_vm(name, "bookkeeper", disk_mib=1, hosts=c.hosts)
 
@@ -64,6 +67,25 @@ def test_a_slow_clock_changes_no_prune_while_another_host_is_down(c, store, tmp_
     c.dev("restart", "h3")
     c.wait_until_protected(TELLERS[0])
     assert books_in(store, c, TELLERS[0], at=then) == "sound 1"
+
+
+def test_a_slow_clock_drops_nothing_although_no_third_has_been_heard(c, store, tmp_path):
+    settings = c.directory / "servers/h3/keeld.toml"
+    settings.write_text(re.sub(r"\[backup\]\n(\w.*\n)*", "", settings.read_text()))
+    c.dev("restart", "h3")
+    restart_with_clock(c, "h1", 7200, tmp_path)  # The operator's agrees, so it is h2 that is two hours slow.
+    vm = c.create_vm("teller", "bookkeeper", disk_mib=1, hosts=c.hosts)
+    pay_and_back_up(c, "teller", 1)
+    kept = objects(store, vm)
+    pay_and_back_up(c, "teller", 2)
+    c.keel("backup", "base", "teller")
+    hour_ago = (datetime.now(timezone.utc) + timedelta(hours=1)).isoformat()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", f"{tmp_path}/7200.so")
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+        store.run("prune", "teller", before=hour_ago)
+    assert all(file.exists() for file in kept)
+    assert store.of_one("verify", "teller", at=hour_ago, exits=FAILED)["reason"] == "ambiguous"
 
 
 def test_a_clock_that_is_a_little_fast_changes_no_instant(c, store, tmp_path):
@@ -148,7 +170,6 @@ def test_copies_that_are_given_up_do_not_bring_their_deleted_original_back(c, st
     assert restorable(store, at=then) == ["teller"]
 
 
-@open_bug("the lag begins again from nothing when all of a VM's hosts restart in an outage", race=True)
 def test_the_lag_outlasts_a_restart_of_every_host(c, store):
     create(c, "teller")
     pay_and_back_up(c, "teller", 1)

@@ -12,9 +12,8 @@ import pytest
 from backup_store import Store, await_backups
 from faulty_bucket import bucket_for
 from harness import BUILD, wait_for
-from open_bugs import open_bug
 from test_backups import FAILED, create, objects, pay_and_back_up
-from test_data_dir import restart_with_mounts
+from test_data_dir import in_mounts_of, restart_with_mounts
 
 
 @pytest.fixture
@@ -58,6 +57,7 @@ def test_a_prune_says_whether_the_bytes_remain(c, bucket, versioned):
     create(c, "teller")
     pay_and_back_up(c, "teller", 1)
     c.keel("backup", "base", "teller")
+    assert bucket.store.of_one("prune", "teller", before="0s", dry_run=True)["versions_remain"] is None
     line = bucket.store.of_one("prune", "teller", before="0s")
     assert line["objects"] > 0 and line.get("versions_remain") is versioned
 
@@ -135,6 +135,27 @@ def test_nothing_goes_into_the_bare_folder_of_a_share_that_is_unmounted(start_cl
     assert not list(point.iterdir())
 
 
+@pytest.mark.parametrize("under_systemd", [False, True])
+def test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start(start_cluster, under_systemd):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    point, share, mounts = c.directory / "backups", c.directory / "share", c.directory / "mounts"
+    share.mkdir()
+    mounts.write_text(mount := f"mount --bind {share} {point}")
+    for host in c.hosts:
+        restart_with_mounts(c, host, f". {mounts}")
+    create(c, "teller")
+    pay_and_back_up(c, "teller", 1)
+    mounts.write_text(f"mount --bind {point} {point}" * under_systemd)  # As ReadWritePaths does.
+    c.dev("restart", *c.hosts)
+    assert c.send("teller", "pay unmounted") == "paid 2"
+    c.wait_for_vm("teller", lambda vm: list(point.iterdir()) or "no longer mounted" in str(vm["backup"]))
+    assert not list(point.iterdir())
+    for host in c.hosts:
+        in_mounts_of(c, host)(mount)
+    pay_and_back_up(c, "teller", 3)
+    assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 3"
+
+
 def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_one(start_cluster):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     store = Store(c.directory / "backup.key", c.directory / "backups")
@@ -149,7 +170,6 @@ def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_on
     assert books_in(store, c, "teller") == "sound 2"
 
 
-@open_bug("a run of overlapping faults put the store 13 to 23 s behind", race=True)
 def test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks(start_cluster, tmp_path):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     (root := tmp_path / "root").mkdir()

@@ -5,7 +5,7 @@ keel_library(keel_backup_terms SOURCES keys.cc location.cc DEPS keel_base Boost:
 
 keel_library(keel_backup
   SOURCES backlog.cc chain.cc deletions.cc folder_store.cc history.cc hostname_copies.cc image_reading.cc
-          lag.cc namesakes.cc object.cc overseer.cc page_set.cc replay.cc s3_store.cc
+          lag.cc mount_guard.cc namesakes.cc object.cc overseer.cc page_set.cc replay.cc s3_store.cc
           sender.cc vm_sender.cc
   DEPS keel_backup_terms keel_protocol curl OpenSSL::Crypto pugixml zstd)
 

@@ -19,7 +19,8 @@ Result<> mark_deleted(ObjectStore& store, const VmFolder& vm, const Deletion& de
   }
   const uint64_t highest = history->listed().empty() ? 0 : history->listed().front().number;
   if (last)
-    KEEL_TRY(store.put(vm.text(), Mark{Mark::Kind::ended, deletion.time_ms, last, highest}.text(), ""));
+    KEEL_TRY(store.put(
+        vm.text(), Mark{Mark::Kind::ended, deletion.time_ms, last, highest, deletion.checkpoint}.text(), ""));
   if (history->marked(Mark::Kind::deleted)) return {};
   return store.put(vm.text(), Mark{Mark::Kind::deleted, deletion.time_ms}.text(), "");
 }
@@ -35,6 +36,7 @@ Deletions::Deletions(const World& world, const std::string& saved, std::function
     if (word == "generation") next.generation = {number};
     if (word == "begun") next.begun = number != 0;
     if (word == "replaced") next.replaced = number != 0;
+    if (word == "checkpoint") next.checkpoint = number;
     next.time_ms = static_cast<int64_t>(number);
     if (const std::optional<VmFolder> vm = VmFolder::parse(word)) unmarked_[*vm] = std::exchange(next, {});
   }
@@ -52,8 +54,8 @@ void Deletions::add(const VmFolder& vm, const Deletion& deletion) {
 void Deletions::save() const {
   std::string text;
   for (const auto& [vm, each] : unmarked_)
-    text += fmt::format("generation {}\nbegun {:d}\nreplaced {:d}\n{} {}\n", each.generation, each.begun,
-                        each.replaced, vm.text(), each.time_ms);
+    text += fmt::format("generation {}\nbegun {:d}\nreplaced {:d}\ncheckpoint {}\n{} {}\n", each.generation,
+                        each.begun, each.replaced, each.checkpoint, vm.text(), each.time_ms);
   save_(std::move(text));
 }
 

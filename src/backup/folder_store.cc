@@ -1,8 +1,6 @@
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 #include <fstream>
 #include <random>
@@ -36,7 +34,7 @@ Result<std::vector<std::string>> names_in(const fs::path& folder) {
 // It never makes its root, which may be missing because a volume is not mounted.
 class FolderStore final : public ObjectStore {
  public:
-  explicit FolderStore(fs::path root) : root_(std::move(root)) {}
+  FolderStore(fs::path root, MountNote note) : root_(std::move(root)), guard_(std::move(note)) {}
 
   Result<> put(const std::string& folder, const std::string& name, std::string_view bytes) override {
     KEEL_TRY(check_root());
@@ -111,30 +109,16 @@ class FolderStore final : public ObjectStore {
   }
 
  private:
-  // A share that is unmounted leaves a bare folder, which would pass for an emptied store.
-  Result<> check_root() {
-    fs::path folder = root_;
-    for (int levels = 0; levels <= levels_below_mount_; ++levels, folder /= "..") {
-      struct statx facts {};
-      if (statx(AT_FDCWD, folder.c_str(), 0, 0, &facts) != 0) return cannot("read", folder);
-      if ((facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) continue;
-      levels_below_mount_ = levels;
-      return {};
-    }
-    if (levels_below_mount_ == kNoMountSeen) return {};  // As in a chroot.
-    return fail(Errc::io, "{} is no longer mounted", root_.string());
-  }
-
-  static constexpr int kNoMountSeen = 32;
+  Result<> check_root() { return guard_.check(root_); }
 
   const fs::path root_;
-  std::atomic<int> levels_below_mount_ = kNoMountSeen;  // The fewest so far.
+  MountGuard guard_;
 };
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> open_folder(fs::path root) {
-  return std::make_shared<FolderStore>(std::move(root));
+std::shared_ptr<ObjectStore> open_folder(fs::path root, MountNote note) {
+  return std::make_shared<FolderStore>(std::move(root), std::move(note));
 }
 
 }  // namespace keel::backup

@@ -69,7 +69,7 @@ std::optional<int64_t> History::deleted_ms() const {
 }
 
 // One more object may have been on its way. A sender that is cut off may add any number to that, but has no
-// new checkpoints for them.
+// checkpoints for them from after the deletion.
 bool History::has_run_after(const Mark& mark) const {
   Position before;
   Position after;
@@ -77,7 +77,7 @@ bool History::has_run_after(const Mark& mark) const {
     Position& last = object.number <= mark.highest + 1 ? before : after;
     if (is_later(object.position, last)) last = object.position;
   }
-  return is_later(after, before);
+  return is_later(after, before) && after.number > mark.checkpoint;
 }
 
 // A mark of 0.5.0 names no generation, but that release's rebuild shows as a leap in them.

@@ -75,6 +75,15 @@ TEST_F(Listings, ShowADeletionOnlyUntilTheVmComesBack) {
   EXPECT_FALSE(deleted_ms());
 }
 
+TEST_F(Listings, ShowADeletionAlthoughEarlierCheckpointsLandAfterIt) {
+  const ObjectName before = add({}, 1, 100);
+  mark({Mark::Kind::ended, 200, {1}, 1, 3});
+  const ObjectName last = add(add(before, 1, 150), 1, 205);
+  EXPECT_EQ(deleted_ms(), 200);
+  add(last, 1, 300);
+  EXPECT_FALSE(deleted_ms());
+}
+
 TEST_F(Listings, KeepTheTimeOfADeletionThatIsMarkedAgain) {
   add({}, 1, 100);
   mark({Mark::Kind::ended, 200, {1}, 1});

@@ -16,10 +16,9 @@ void Lag::reach(Position position, Time since) {
   for (; lacks_.size() > kMostLacks; lacks_.pop_front()) lacks_[1].since = lacks_[0].since;
 }
 
-void Lag::learn(const BackupHead& head, Time since) {
-  const Position next{head.position.generation, head.position.number + 1};
-  if (lacks_.empty() || lacks_.front().last != next) lacks_.push_front({next, since});
-  lacks_[0].since = std::min({since, lacks_[0].since, lacks_.size() > 1 ? lacks_[1].since : since});
+void Lag::learn(Lack lack) {
+  if (lacks_.empty() || lacks_.front().last != lack.last) lacks_.push_front(lack);
+  lacks_[0].since = std::min({lack.since, lacks_[0].since, lacks_.size() > 1 ? lacks_[1].since : lack.since});
 }
 
 Duration Lag::behind(const BackupHead& head, Time now) {

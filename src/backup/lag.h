@@ -9,19 +9,20 @@ namespace keel::backup {
 
 class Lag {
  public:
-  // The VM has come to `position`, at some time after `since`.
-  void reach(Position position, Time since);
-  // Another host knows that the store has lacked what follows `head` since then.
-  void learn(const BackupHead& head, Time since);
-  // Forgets what the store has. It is zero only if that is everything.
-  Duration behind(const BackupHead& head, Time now);
-
- private:
   struct Lack {
     Position last;
     Time since;
   };
 
+  // The VM has come to `position`, at some time after `since`.
+  void reach(Position position, Time since);
+  // Of the oldest lack, from another host or from this one's earlier life.
+  void learn(Lack lack);
+  // Forgets what the store has. It is zero only if that is everything.
+  Duration behind(const BackupHead& head, Time now);
+  std::optional<Lack> oldest() const { return lacks_.empty() ? std::nullopt : std::optional(lacks_.front()); }
+
+ private:
   Position position_;
   std::deque<Lack> lacks_;  // Oldest first.
 };

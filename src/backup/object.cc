@@ -53,6 +53,7 @@ std::string encode(const Description& description) {
            {"runs", description.runs},
            {"hostnames", description.hostnames},
            {"edition", description.edition}};
+  if (description.latest_ms != 0) out["latest_ms"] = description.latest_ms;
   if (description.namesakes) {
     json& ids = out["namesakes"] = json::array();
     for (const VmId id : *description.namesakes) ids.push_back(to_hex(id.value));
@@ -68,7 +69,8 @@ Result<Description> decode_description(std::string_view text) {
                             .prefer_site = in.at("prefer_site"),
                             .runs = in.at("runs"),
                             .hostnames = in.at("hostnames"),
-                            .edition = in.value("edition", "")};
+                            .edition = in.value("edition", ""),
+                            .latest_ms = in.value("latest_ms", int64_t{0})};
     if (!in.contains("namesakes")) return description;
     description.namesakes.emplace();
     for (const json& id : in.at("namesakes"))
@@ -163,19 +165,18 @@ std::string ObjectName::text() const { return text_before_hash() + hash; }
 
 std::optional<Mark> Mark::parse(std::string_view text) {
   std::vector<std::string> fields = fields_of(text);
-  fields.resize(5);
+  fields.resize(6);
   const auto time_ms = number_in<int64_t>(fields[2]);
-  const Generation generation{number_in<uint64_t>(fields[3])};
+  const auto count = [&](size_t field) { return number_in<uint64_t>(fields[field]); };
   for (const Kind kind : {Kind::began, Kind::deleted, Kind::ended}) {
-    if (const Mark mark{kind, time_ms, generation, number_in<uint64_t>(fields[4])}; mark.text() == text)
-      return mark;
+    if (const Mark mark{kind, time_ms, {count(3)}, count(4), count(5)}; mark.text() == text) return mark;
   }
   return std::nullopt;
 }
 
 std::string Mark::text() const {
   return fmt::format("0-{}-{}", kMarkNames.at(static_cast<size_t>(kind)), time_ms) +
-         (kind == Kind::ended ? fmt::format("-{}-{}", generation, highest) : "");
+         (kind == Kind::ended ? fmt::format("-{}-{}-{}", generation, highest, checkpoint) : "");
 }
 
 std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,

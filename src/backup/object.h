@@ -38,6 +38,7 @@ struct Description {
   // The rest is what the sender knew, and is no part of the VM. Objects of 0.5.0 lack it.
   std::string edition;                      // A later description of the VM sorts higher.
   std::optional<std::set<VmId>> namesakes;  // The other VMs that had had its name.
+  int64_t latest_ms = 0;  // It may have been cut as late as this, where clocks were in dispute.
 
   bool operator==(const Description& other) const {
     return std::tie(sizes, labels, prefer_site, runs, hostnames) ==
@@ -79,6 +80,7 @@ struct Mark {
   // For `ended`: how far the VM and its objects had come when the mark's writer stopped sending.
   Generation generation;
   uint64_t highest = 0;
+  CheckpointNumber checkpoint = 0;
 };
 
 struct Contents {

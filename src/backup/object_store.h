@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "backup/location.h"
+#include "backup/mount_guard.h"
 
 namespace keel::backup {
 
@@ -45,11 +46,12 @@ class ObjectStore {
 };
 
 // Neither touches the store. A bucket repeats a request up to `repeats` times after errors that may pass.
-std::shared_ptr<ObjectStore> open_folder(std::filesystem::path root);
+std::shared_ptr<ObjectStore> open_folder(std::filesystem::path root, MountNote note);
 Result<std::shared_ptr<ObjectStore>> open_bucket(const Location& location, int repeats);
 
-inline Result<std::shared_ptr<ObjectStore>> open_store(const Location& location, int repeats = 0) {
-  return location.is_url() ? open_bucket(location, repeats) : open_folder(location.store);
+inline Result<std::shared_ptr<ObjectStore>> open_store(const Location& location, int repeats = 0,
+                                                       MountNote note = {}) {
+  return location.is_url() ? open_bucket(location, repeats) : open_folder(location.store, std::move(note));
 }
 
 }  // namespace keel::backup

@@ -1,5 +1,7 @@
 #include "backup/overseer.h"
 
+#include <sstream>
+
 namespace keel::backup {
 namespace {
 
@@ -17,14 +19,45 @@ ReplicaState state_of(const VmStatus& status, const HostId& host) {
   return follower != status.replicas.end() && follower->member ? follower->state : ReplicaState::unreachable;
 }
 
+// Keeps those that pass the test, unless none does.
+void prefer(std::vector<HostId>& hosts, const std::function<bool(const HostId&)>& passes) {
+  if (std::ranges::any_of(hosts, passes)) std::erase_if(hosts, std::not_fn(passes));
+}
+
 }  // namespace
 
 bool Overseer::Vm::can_go_on(const HostId& host) const {
-  return order.head.number != 0 && heard.at(host).report.knows_after <= order.head.position.number;
+  const BackupReport& report = heard.at(host).report;
+  // A sender's last object may have landed after it was dismissed.
+  const BackupHead head =
+      std::ranges::max(order.head, report.head.value_or(order.head), {}, &BackupHead::number);
+  return order.head.number != 0 && report.knows_after <= head.position.number;
 }
 
-void Overseer::Vm::agree_on(int64_t time_ms, Time now) {
-  if (time_ms != 0) agreed_offset_ms = time_ms - now.time_since_epoch() / 1ms;
+void Overseer::Vm::note_time(Time now) {
+  if (order.time_ms != 0 && order.latest_ms == 0)
+    agreed_offset_ms = order.time_ms - now.time_since_epoch() / 1ms;
+}
+
+Overseer::Overseer(const World& world, const std::string& saved, std::function<void(std::string)> save)
+    : world_(world), save_(std::move(save)) {
+  std::istringstream lines(saved);
+  SavedLack lack;
+  for (VmId vm; lines >> vm.value >> lack.last.generation.value >> lack.last.number >> lack.since_ms;)
+    recalled_[vm] = lack;
+}
+
+void Overseer::save_lacks() {
+  std::map<VmId, Time> since;
+  std::string text;
+  for (const auto& [id, vm] : vms_) {
+    const std::optional<Lag::Lack> lack = vm.lag.oldest();
+    if (!lack) continue;
+    since[id] = lack->since;
+    text += fmt::format("{} {} {} {}\n", id.value, lack->last.generation.value, lack->last.number,
+                        time_ms_ + (lack->since - *looked_at_) / 1ms);
+  }
+  if (looked_at_ && std::exchange(saved_since_, since) != since) save_(std::move(text));
 }
 
 void Overseer::see(const Look& look) {
@@ -36,6 +69,8 @@ void Overseer::see(const Look& look) {
     vm.folder = source.folder();
     vm.revision = source.revision;
     vm.lag.reach(source.images.applying, before);
+    if (const auto saved = recalled_.extract(source.images.vm))
+      vm.lag.learn({saved.mapped().last, look.at - (look.time_ms - saved.mapped().since_ms) * 1ms});
   }
   vms_ = std::move(seen);
 }
@@ -45,9 +80,10 @@ void Overseer::on(const BackupOrders& orders) {
     const auto vm = vms_.find(order.vm);
     if (vm == vms_.end() || order.generation < vm->second.order.generation) continue;
     vm->second.order = order;
-    vm->second.agree_on(order.time_ms, world_.now());
+    vm->second.note_time(world_.now());
     Lag& lag = vm->second.lag;
-    if (order.lag > lag.behind(order.head, world_.now())) lag.learn(order.head, world_.now() - order.lag);
+    const Position next{order.head.position.generation, order.head.position.number + 1};
+    if (order.lag > lag.behind(order.head, world_.now())) lag.learn({next, world_.now() - order.lag});
     vm->second.sender_fit_at = world_.now() + kRound;  // Its reports take that long to find a new holder.
   }
 }
@@ -77,6 +113,8 @@ void Overseer::check_store(Vm& vm, const std::string& object) {
     Check& check = vms_.at(id).check;
     // That this host cannot reach the store says nothing new about the sender.
     const bool passed = found.value_or(!check.failing_since);
+    if (found == true) vms_.at(id).strays.erase(check.of.first);
+    if (found == false) vms_.at(id).strays.insert(check.of.first);
     check.state = passed ? Check::State::passed : Check::State::failed;
     check.failing_since = passed ? std::nullopt : std::optional(check.failing_since.value_or(world_.now()));
   });
@@ -92,40 +130,62 @@ void Overseer::replace_base(VmId vm, uint64_t wish) {
   order.stale_base = order.head.base;
 }
 
-int64_t Overseer::agreed_time_ms(const Vm& vm, Time now) const {
+Overseer::Clocks Overseer::read_clocks(const Vm& vm) const {
+  const Time now = world_.now();
   std::vector<int64_t> clocks{time_ms_ + (now - *looked_at_) / 1ms};
   for (const auto& [host, heard] : vm.heard) {
     if (host != world_.self && heard.report.time_ms != 0) clocks.push_back(heard.clock_ms(now));
   }
-  // Two clocks cannot tell which of them is wrong, so what was last agreed has the casting vote.
-  if (clocks.size() % 2 == 0 && vm.agreed_offset_ms)
-    clocks.push_back(*vm.agreed_offset_ms + now.time_since_epoch() / 1ms);
+  if (vm.agreed_offset_ms) {
+    const int64_t last_agreed = *vm.agreed_offset_ms + now.time_since_epoch() / 1ms;
+    if (clocks.size() == 1) return {last_agreed};
+    // Two clocks cannot tell which of them is wrong, so what was last agreed has the casting vote.
+    if (clocks.size() % 2 == 0) clocks.push_back(last_agreed);
+  }
   std::ranges::sort(clocks);
-  return clocks.size() < 2 ? 0 : clocks[(clocks.size() - 1) / 2];
+  if (clocks.size() == 1) return {0, clocks[0]};
+  if (clocks.size() == 2 && clocks[1] > clocks[0] + kMostAheadMs) return {clocks[0], clocks[1]};
+  return {clocks[(clocks.size() - 1) / 2]};
+}
+
+bool Overseer::is_ahead(const Vm& vm, const HostId& host, const Clocks& clocks) const {
+  return clocks.agreed_ms != 0 && vm.heard.at(host).clock_ms(world_.now()) > clocks.agreed_ms + kMostAheadMs;
+}
+
+std::vector<HostId> Overseer::fittest(const Vm& vm, const VmStatus& status, const Clocks& clocks) const {
+  const auto offers = [&](const HostId& host) {
+    return vm.heard.contains(host) && !is_stuck(vm.heard.at(host).report);
+  };
+  const auto keeps_time = [&](const HostId& host) { return !is_ahead(vm, host, clocks); };
+  const auto can_go_on = std::bind_front(&Vm::can_go_on, &vm);
+  const HostId& self = world_.self;
+  std::vector<HostId> fit;
+  for (const auto& [host, heard] : vm.heard) {
+    if (host != self && state_of(status, host) == ReplicaState::current && offers(host)) fit.push_back(host);
+  }
+  prefer(fit, [&](const HostId& host) { return !vm.strays.contains(host); });
+  prefer(fit, keeps_time);
+  // The holder has the guest to run. But a base can take minutes, so it sends until another can follow it.
+  if (std::ranges::none_of(fit, can_go_on) && offers(self) && can_go_on(self) && keeps_time(self) &&
+      !vm.check.failing_since)
+    return {self};
+  prefer(fit, can_go_on);
+  return fit;
 }
 
 void Overseer::choose_sender(Vm& vm, const VmStatus& status) const {
   const Time now = world_.now();
   std::erase_if(vm.heard, [&](const auto& each) { return now > each.second.at + kReportLasts; });
-  std::vector<HostId> fit;
-  for (const auto& [host, heard] : vm.heard) {
-    if (host != world_.self && state_of(status, host) == ReplicaState::current && !is_stuck(heard.report))
-      fit.push_back(host);
-  }
-  const auto is_ahead = [&, agreed_ms = agreed_time_ms(vm, now)](const HostId& host) {
-    return agreed_ms != 0 && vm.heard.at(host).clock_ms(now) > agreed_ms + kMostAheadMs;
-  };
-  if (!std::ranges::all_of(fit, is_ahead)) std::erase_if(fit, is_ahead);
+  const Clocks clocks = read_clocks(vm);
+  const std::vector<HostId> fit = fittest(vm, status, clocks);
   HostId& sender = vm.order.sender;
   if (std::ranges::count(fit, sender) > 0) return void(vm.sender_fit_at = now);
   if (sender == world_.self || state_of(status, sender) == ReplicaState::unreachable) sender = {};
   if (fit.empty()) return;
+  const HostId& best = fit[status.id.value % fit.size()];  // Ids are random, so this spreads the work.
   if (!vm.first_offered_at) vm.first_offered_at = now;
-  if (is_ahead(fit.front()) && now < *vm.first_offered_at + kPatienceForBase)
+  if ((is_ahead(vm, best, clocks) || clocks.latest_ms != 0) && now < *vm.first_offered_at + kPatienceForBase)
     return;  // Another may yet report.
-  // Ids are random, so this spreads the work.
-  std::ranges::rotate(fit, fit.begin() + static_cast<ptrdiff_t>(status.id.value % fit.size()));
-  const HostId best = std::ranges::max(fit, {}, std::bind_front(&Vm::can_go_on, &vm));
   // A stand-in may be the first to report, and would have to send a base.
   const auto may_go_on = [&](const FollowerStatus& other) {
     return other.host != world_.self && state_of(status, other.host) <= ReplicaState::behind &&
@@ -174,14 +234,16 @@ Overseer::Round Overseer::oversee(const std::vector<VmStatus>& held) {
     vm.order.vm = status.id;
     vm.order.generation = status.generation;
     vm.order.revision = vm.revision;
-    const Time now = world_.now();
-    vm.order.time_ms = agreed_time_ms(vm, now);
-    vm.agree_on(vm.order.time_ms, now);
+    const Clocks clocks = read_clocks(vm);
+    vm.order.time_ms = clocks.agreed_ms;
+    vm.order.latest_ms = clocks.latest_ms;
+    vm.note_time(world_.now());
     vm.order.lag = vm.lag.behind(vm.order.head, world_.now());
     for (const FollowerStatus& follower : status.replicas)
       round.orders[follower.host].orders.push_back(vm.order);
     round.statuses[status.id] = status_of(vm);
   }
+  save_lacks();
   return round;
 }
 

@@ -29,6 +29,23 @@ Result<Contents> fetch(ObjectStore& store, const SecretKey& key, const VmFolder&
   return bytes.and_then([&](std::string_view got) { return unseal(vm, name, key, got); });
 }
 
+Result<Reading> read_time(ObjectStore& store, const SecretKey& key, History& history, int64_t time_ms) {
+  Result<Reading> reading = history.read_time(time_ms);
+  while (reading && reading->earliest && time_ms != kEndOfTime) {
+    const Result<Contents> contents = fetch(store, key, history.vm(), *reading->earliest);
+    // Whoever goes on to use an unreadable instant fails, and can say more.
+    if (!contents && (contents.error().code == Errc::corrupt || contents.error().is(reason::kWrongKey)))
+      break;
+    KEEL_TRY(contents);
+    const int64_t late_by = contents->description.latest_ms - time_ms;
+    if (late_by <= 0) break;
+    const Result<std::optional<StoredObject>> earlier = history.at(reading->earliest->time_ms - late_by);
+    KEEL_TRY(earlier);
+    reading->earliest = *earlier;
+  }
+  return reading;
+}
+
 Result<> fetch_each(ObjectStore& store, const SecretKey& key, const VmFolder& vm,
                     std::span<const StoredObject> objects,
                     const std::function<Result<>(const StoredObject&, const Contents&)>& take) {

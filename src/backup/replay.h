@@ -10,6 +10,9 @@ namespace keel::backup {
 
 Result<Contents> fetch(ObjectStore& store, const SecretKey& key, const VmFolder& vm, const ObjectName& name);
 
+// As History::read_time, but it also allows for what objects say of a dispute between their hosts' clocks.
+Result<Reading> read_time(ObjectStore& store, const SecretKey& key, History& history, int64_t time_ms);
+
 // Gives `take` each in turn, while the next few are being fetched.
 Result<> fetch_each(ObjectStore& store, const SecretKey& key, const VmFolder& vm,
                     std::span<const StoredObject> objects,

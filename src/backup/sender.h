@@ -15,6 +15,7 @@ class Sender {
 
   std::map<HostId, BackupReports> reports() const;  // By holder.
   bool has_begun(VmId vm) const { return vms_.contains(vm) && vms_.at(vm).has_begun(); }
+  int64_t latest_ms(VmId vm) const { return vms_.contains(vm) ? vms_.at(vm).latest_ms(world_.now()) : 0; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:

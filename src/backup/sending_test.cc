@@ -149,14 +149,72 @@ TEST(Sending, RepeatsAnObjectThatTheStoreConfirmedAndDropped) {
 TEST(Sending, ReportsASenderWithAnotherStoreAndMendsTheRealOneEvenForAnIdleVm) {
   Fleet fleet;
   fleet.run(30s, true);
-  const size_t stray = fleet.sender();
-  fleet.give_own_store(stray);
+  const std::array strays{(fleet.holder() + 1) % 3, (fleet.holder() + 2) % 3};
+  for (const size_t stray : strays) fleet.give_own_store(stray);
   fleet.run(60s, true);
   fleet.run(20s, false);
   EXPECT_GT(fleet.status.lag, 10s);
   EXPECT_THAT(fleet.status.trouble, HasSubstr("the same store"));
-  fleet.give_shared_store(stray);
+  for (const size_t stray : strays) fleet.give_shared_store(stray);
   expect_caught_up(fleet);
+}
+
+TEST(Sending, MovesAwayFromAHostWithAnotherStore) {
+  Fleet fleet;
+  fleet.run(30s, true);
+  fleet.give_own_store(fleet.sender());
+  fleet.run(30s, true);
+  EXPECT_LE(longest_lag(fleet, 60s), 10s);
+  expect_caught_up(fleet);
+}
+
+TEST(Sending, KeepsWithinTenSecondsAndNeedsNoBaseWhenBothBackupsLoseTheirDisks) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    Fleet fleet(seed);
+    fleet.run(30s + seed * Fleet::kStep, true);
+    fleet.commit();
+    fleet.read_bytes_per_s = 10;  // So a base takes minutes.
+    for (const size_t host : {(fleet.holder() + 1) % 3, (fleet.holder() + 2) % 3}) {
+      fleet.restart(host);
+      fleet.copy(host);
+    }
+    EXPECT_LE(longest_lag(fleet, 30s), 10s) << seed;
+    expect_caught_up(fleet);
+    EXPECT_EQ(latest(fleet).base, 1) << seed;
+    EXPECT_NE(fleet.sender(), fleet.holder()) << seed;
+  }
+}
+
+TEST(Sending, ShowsItsLagThroughARestartOfEveryHost) {
+  Fleet fleet;
+  fleet.run(30s, true);
+  fleet.store->down = true;
+  for (const Duration lag : {60s, 120s, 180s}) {
+    fleet.run(60s, true);
+    EXPECT_GE(fleet.status.lag, lag - 1s);
+    EXPECT_LE(fleet.status.lag, lag + 10s);
+    for (size_t host = 0; host < 3; ++host) fleet.restart(host);
+  }
+  fleet.store->down = false;
+  expect_caught_up(fleet);
+}
+
+TEST(Sending, LeavesInDoubtWhatTwoClocksDisagreeOn) {
+  for (const size_t slow : {0, 1}) {
+    Fleet fleet;
+    expect_caught_up(fleet);
+    const Position kept = fleet.last();
+    fleet.run(10min, false);
+    const int64_t then = fleet.now_ms();
+    fleet.crash(2);
+    fleet.skew_clock(slow, -5min);
+    for (const size_t host : {0, 1}) fleet.restart(host);
+    fleet.run(30s, true);
+    expect_caught_up(fleet);
+    History history = fleet.history();
+    EXPECT_EQ(read_time(*fleet.store, fleet.key, history, then)->earliest->position, kept) << slow;
+    EXPECT_EQ(read_time(*fleet.store, fleet.key, history, fleet.now_ms())->earliest->position, fleet.last());
+  }
 }
 
 TEST(Sending, NeverGoesOnFromAChainWithAHole) {
@@ -317,11 +375,12 @@ TEST(Deletions, AreMarkedWhileAVmsFirstObjectIsOnItsWay) {
   std::string saved;
   const auto save = [&](std::string text) { saved = std::move(text); };
   store->down = true;
-  Deletions(world, saved, save).add(Fleet::kVm, {.time_ms = 5, .generation = {3}, .begun = true});
+  Deletions(world, saved, save)
+      .add(Fleet::kVm, {.time_ms = 5, .generation = {3}, .begun = true, .checkpoint = 9});
   store->down = false;
   Deletions(world, saved, save).step();
   EXPECT_TRUE(store->objects.contains("0-deleted-5"));
-  EXPECT_TRUE(store->objects.contains("0-ended-5-3-0"));
+  EXPECT_TRUE(store->objects.contains("0-ended-5-3-0-9"));
 }
 
 }  // namespace

@@ -2,94 +2,13 @@
 // order, and replicas go on changing in the middle of a read.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <random>
 
 #include "backup/overseer.h"
-#include "backup/replay.h"
 #include "backup/sender.h"
-#include "os/descriptor.h"
+#include "backup/test_store.h"
 
 namespace keel::backup::testing {
-
-class MemoryStore final : public ObjectStore {
- public:
-  Result<> put(const std::string&, const std::string& name, std::string_view bytes) override {
-    if (down && !takes_without_answer) return refusal();
-    if (std::exchange(drops_next_put, false)) return {};
-    if (++puts_asked % takes_one_put_in != 0) return refusal();
-    KEEL_ASSERT(objects.try_emplace(name, bytes).first->second == bytes);
-    ++puts;
-    return down ? refusal() : Result<>();
-  }
-
-  Result<std::string> get(const std::string&, const std::string& name) override {
-    if (!objects.contains(name)) return fail(Errc::not_found, "no such object");
-    return objects.at(name);
-  }
-
-  Result<Removal> remove(const std::string&, std::span<const std::string>) override { return refusal(); }
-
-  Result<Listing> list(const std::string&, const std::string& after, size_t most) override {
-    if (down) return refusal();
-    Listing listing;
-    auto object = objects.upper_bound(after);
-    for (; object != objects.end() && listing.entries.size() < most; ++object)
-      listing.entries.push_back({object->first, object->second.size()});
-    listing.more = object != objects.end();
-    return listing;
-  }
-
-  Result<bool> has(const std::string&, const std::set<std::string>& names) override {
-    if (down) return refusal();
-    return std::ranges::all_of(names, [this](const std::string& name) { return objects.contains(name); });
-  }
-
-  Result<std::vector<std::string>> folders(const std::string&) override {
-    if (down) return refusal();
-    return {};
-  }
-
-  std::map<std::string, std::string> objects;  // Of the one VM.
-  bool down = false;
-  bool takes_without_answer = false;  // While it is down.
-  bool drops_next_put = false;        // And confirms it.
-  size_t takes_one_put_in = 1;
-  size_t puts_asked = 0;
-  size_t puts = 0;
-
- private:
-  static tl::unexpected<Error> refusal() { return fail(Errc::unavailable, "the store is down"); }
-};
-
-struct Images {
-  using Page = std::array<char, kPageSize>;
-
-  void apply(const Checkpoint& checkpoint) {
-    for (const Bytes& part : checkpoint.changes()) {
-      for (std::string_view rest = part.view(); const auto patch = take_patch(rest);) apply(*patch);
-    }
-  }
-
-  void apply(const Patch& patch) {
-    const PatchHeader& header = patch.header;
-    if (header.kind != PatchKind::clear) return apply_patch(patch, pages[{header.space, header.page}].data());
-    std::erase_if(pages, [&](const auto& page) { return page.first.first == header.space; });
-  }
-
-  static uint64_t share(Space space, uint32_t page, const char* content) {
-    return all_zeros(content) ? 0 : digest_share(page * kSpaces.size() + static_cast<size_t>(space), content);
-  }
-
-  uint64_t digest() const {
-    uint64_t sum = 0;
-    for (const auto& [place, content] : pages) sum += share(place.first, place.second, content.data());
-    return sum;
-  }
-
-  std::map<std::pair<Space, uint32_t>, Page> pages;
-};
 
 class Fleet {
  public:
@@ -138,7 +57,7 @@ class Fleet {
     host.world = {.self = {fmt::format("h{}", index)},
                   .key = key.public_key(),
                   .store = store,
-                  .read_bytes_per_s = GiB,
+                  .read_bytes_per_s = read_bytes_per_s,
                   .pages_in_object = 8,
                   .most_backlog_bytes = most_backlog_bytes,
                   .now = [this] { return now_; },
@@ -146,7 +65,8 @@ class Fleet {
                   .send = add,
                   .ask_for_look = [this, &host] { host.jobs.emplace_back([this, &host] { look(host); }); }};
     host.sender.emplace(host.world);
-    host.overseer.emplace(host.world);
+    host.overseer.emplace(host.world, host.saved,
+                          [&host](std::string text) { host.saved = std::move(text); });
   }
 
   void crash(size_t index) {
@@ -202,26 +122,17 @@ class Fleet {
 
   // Whether it gives the images that the VM had at its checkpoint.
   Result<> restore(const StoredObject& instant) const {
-    const std::array files{Descriptor(memfd_create("", 0)), Descriptor(memfd_create("", 0)),
-                           Descriptor(memfd_create("", 0))};
-    Replay replay({*files[0], *files[1], *files[2]}, description.sizes);
-    const auto chain = History::open(*store, kVm)->chain_to(instant);
-    if (!chain) return pass_on(chain);
-    for (const StoredObject& object : *chain) {
-      const auto apply = [&](const Contents& contents) { return replay.apply(contents.changes.view()); };
-      if (Result<> applied = fetch(*store, key, kVm, object).and_then(apply); !applied) return applied;
-    }
-    uint64_t digest = 0;
-    Result<> checked = replay.check([&](auto... page) { digest += Images::share(page...); });
-    if (!checked || digest == digests_.at({instant.position.generation, instant.position.number}))
-      return checked;
+    const Result<uint64_t> digest = restored_digest(*store, key, kVm, instant);
+    KEEL_TRY(digest);
+    if (*digest == digests_.at({instant.position.generation, instant.position.number})) return {};
     return fail(Errc::invalid, "{} gives other images than the VM had", instant.text());
   }
 
   SecretKey key = SecretKey::generate();
   const std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>();
   Description description{.sizes = {kPages, kPages}};
-  size_t most_backlog_bytes = 256 * KiB;  // This and `key` are for hosts that start from now on.
+  uint64_t read_bytes_per_s = GiB;
+  size_t most_backlog_bytes = 256 * KiB;  // These two and `key` are for hosts that start from now on.
   size_t messages_lost_in_ten = 0;
   uint64_t wishes = 0;
   BackupStatus status;
@@ -235,6 +146,7 @@ class Fleet {
     Duration skew{};
     bool stalled = false;
     std::vector<Look::Applied> applied;
+    std::string saved;
     World world;
     std::optional<Sender> sender;
     std::optional<Overseer> overseer;

@@ -63,8 +63,7 @@ void VmSender::applied(Position previous, const Checkpoint& checkpoint) {
 void VmSender::see(Source source, Time at, int64_t time_ms) {
   source_ = std::move(source);
   looked_at_ = at;
-  // A prune would drop too soon what a slow clock has dated. A late order can only make this one too early.
-  time_ms_ = order_.time_ms != 0 ? std::max(time_ms, order_.time_ms + (at - ordered_at_) / 1ms) : time_ms;
+  time_ms_ = time_ms;
   if (source_.images.applying != backlog_.last()) {
     drop_chain();
     backlog_ = Backlog(source_.images.applying);
@@ -83,9 +82,27 @@ void VmSender::on(const BackupOrder& order) {
   // Until another host has got further, a dismissed sender keeps its place, and may be called on again.
   if (chain_ && order.head.number > chain_->highest()) drop_chain();
   if (is_appointed()) return;
+  if (chain_ && !chain_->has_base() && order.head.number > chain_->head().number) drop_chain();
   if (!parcel_ && stage_ == Stage::idle) made_progress();  // It has nothing left to try.
   if (chain_) chain_->describe_again();                    // Another sender may have known less.
   if (!chain_ && backlog_.reaches(order.head.position)) backlog_.forget_through(order.head.position.number);
+}
+
+// A prune would drop too soon what a slow clock has dated. A late order can only be too early.
+int64_t VmSender::date_ms(Time at) const {
+  return std::max(time_ms_ + (at - looked_at_) / 1ms,
+                  order_.time_ms != 0 ? order_.time_ms + (at - ordered_at_) / 1ms : 0);
+}
+
+int64_t VmSender::latest_ms(Time at) const {
+  return std::max(date_ms(at), order_.latest_ms != 0 ? order_.latest_ms + (at - ordered_at_) / 1ms : 0);
+}
+
+CheckpointNumber VmSender::knows_after() const {
+  constexpr CheckpointNumber kNone = UINT64_MAX;
+  if (chain_) return chain_->has_base() ? chain_->head().position.number : kNone;
+  const Position head = order_.head.position;
+  return backlog_.reaches(head) || is_later(head, backlog_.last()) ? backlog_.start() : kNone;
 }
 
 bool VmSender::is_appointed() const {
@@ -93,13 +110,12 @@ bool VmSender::is_appointed() const {
 }
 
 BackupReport VmSender::report() const {
-  BackupReport report{source_.images.vm, is_appointed(), backlog_.start(), {}, trouble_};
+  BackupReport report{source_.images.vm, is_appointed(), knows_after(), {}, trouble_};
   report.passing = !is_overdue();
   report.wish_met = chain_ ? chain_->wish_met() : 0;
   if (chain_) {
     report.head = chain_->head();
     report.head_name = chain_->head_name();
-    if (chain_->has_base()) report.knows_after = chain_->head().position.number;
   }
   if (trouble_.empty() && is_overdue())
     report.trouble = stage_ == Stage::reading ? "its replica is slow to read" : "the store is slow to answer";
@@ -152,8 +168,7 @@ void VmSender::list() {
   const auto then =
       jobs_.guard([this](const Result<Tip>& tip) { tip ? on_listed(*tip) : back_off(tip.error()); });
   std::optional<int64_t> began_ms;  // The store may have been down since.
-  if (order_.head.number == 0)
-    began_ms = time_ms_ - (looked_at_ - std::min(first_seen_at_, ordered_at_ - order_.lag)) / 1ms;
+  if (order_.head.number == 0) began_ms = date_ms(std::min(first_seen_at_, ordered_at_ - order_.lag));
   world_.send([store = world_.store, vm = source_.folder(), began_ms, then] {
     return std::bind_front(then, find_tip(*store, vm, began_ms));
   });
@@ -218,7 +233,8 @@ void VmSender::cut(const std::optional<PagesRead>& read) {
   Description description = *source_.description;
   description.namesakes = namesakes_;
   description.namesakes->insert(source_.buried.begin(), source_.buried.end());
-  parcel_ = std::make_shared<Parcel>(Parcel{chain_->cut(read, description, time_ms_)});
+  if (order_.latest_ms != 0) description.latest_ms = latest_ms(looked_at_);
+  parcel_ = std::make_shared<Parcel>(Parcel{chain_->cut(read, description, date_ms(looked_at_))});
   bytes_under_way_ = parcel_->draft.bytes;
   store();
 }

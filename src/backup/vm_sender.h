@@ -39,6 +39,7 @@ class VmSender {
   size_t take_bytes_sent() { return std::exchange(bytes_sent_, 0); }
   bool has_begun() const { return has_begun_; }  // Some host has been asked to send.
   BackupReport report() const;
+  int64_t latest_ms(Time at) const;  // By any clock that has not been outvoted.
 
  private:
   enum class Stage : uint8_t {
@@ -56,6 +57,8 @@ class VmSender {
     std::string bytes;
   };
 
+  int64_t date_ms(Time at) const;
+  CheckpointNumber knows_after() const;  // As in BackupReport.
   bool is_appointed() const;
   bool is_overdue() const;
   void made_progress();
@@ -75,7 +78,7 @@ class VmSender {
   Backlog backlog_;
   Source source_;
   Time looked_at_;
-  int64_t time_ms_ = 0;  // Of the latest look.
+  int64_t time_ms_ = 0;  // Of the latest look, by this host's clock.
   const Time first_seen_at_ = world_.now();
   BackupOrder order_;
   bool has_begun_ = false;

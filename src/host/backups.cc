@@ -20,6 +20,8 @@ constexpr int kLooksInRound = 4;
 constexpr size_t kSendingThreads = 8;
 constexpr const char* kDeletionsName = "backup-deletions";
 constexpr const char* kLabelsName = "backup-labels";
+constexpr const char* kLagsName = "backup-lags";
+constexpr const char* kMountName = "backup-mount";
 constexpr size_t kLargestFile = 64 * MiB;
 constexpr Duration kConfirmBucketEvery = 60s;  // Each request costs money, and a bucket is not unmounted.
 constexpr int kWishBits = 20;                  // A wish's number has its holder's generation above these.
@@ -37,9 +39,8 @@ struct Backups::Clerk {
       : owner(owner),
         services(owner.services_),
         world(make_world(std::move(store))),
-        deletions(world, read_file(deletions_file(), kLargestFile).value_or(""), [this](std::string text) {
-          run_soon(services.files, std::bind_front(save_durably, deletions_file(), std::move(text)));
-        }) {}
+        overseer(world, saved(kLagsName), saver(kLagsName)),
+        deletions(world, saved(kDeletionsName), saver(kDeletionsName)) {}
 
   ~Clerk() {
     thread.stop();
@@ -47,7 +48,16 @@ struct Backups::Clerk {
     world.store->abandon();
   }
 
-  std::filesystem::path deletions_file() const { return services.config.log_dir / kDeletionsName; }
+  std::string saved(const char* name) const {
+    return read_file(services.config.log_dir / name, kLargestFile).value_or("");
+  }
+
+  std::function<void(std::string)> saver(const char* name) const {
+    return [this, name](std::string text) {
+      run_soon(services.files,
+               std::bind_front(save_durably, services.config.log_dir / name, std::move(text)));
+    };
+  }
 
   backup::World make_world(std::shared_ptr<backup::ObjectStore> store) {
     const BackupConfig& config = *services.config.backup;
@@ -100,7 +110,17 @@ struct Backups::Clerk {
     deletions.step();
   }
 
+  // Even a host that has nothing to send must see the share mounted, so as to miss it later.
+  void visit_folder() {
+    if (services.config.backup->location.is_url() || std::exchange(visiting, true)) return;
+    pool.run([this, store = world.store] {
+      std::ignore = store->has("", {});
+      return [this] { visiting = false; };
+    });
+  }
+
   void hold_round(const std::vector<VmStatus>& held) {
+    visit_folder();
     backup::Overseer::Round round = overseer.oversee(held);
     std::map<HostId, BackupReports> reports = sender.reports();
     for (auto& [host, message] : round.orders) hostnames.add_to(message, host);
@@ -123,10 +143,18 @@ struct Backups::Clerk {
   BackgroundPool pool{"keel-backup-out", kSendingThreads, thread.executor()};
   const backup::World world;
   backup::Sender sender{world};
-  backup::Overseer overseer{world};
+  backup::Overseer overseer;
   backup::Deletions deletions;
   backup::HostnameCopies hostnames;
+  bool visiting = false;
 };
+
+Result<std::shared_ptr<backup::ObjectStore>> Backups::open_store(const HostConfig& config) {
+  const std::filesystem::path file = config.log_dir / kMountName;
+  return backup::open_store(
+      config.backup->location, 0,
+      {file, read_file(file, kLargestFile).value_or(""), std::bind_front(save_durably, file)});
+}
 
 Backups::Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store)
     : services_(services),
@@ -141,6 +169,7 @@ Backups::~Backups() = default;
 void Backups::applying(VmId vm, Position previous, const Checkpoint& checkpoint) {
   const auto watched = watched_.find(vm);
   if (watched == watched_.end() || watched->second.chosen) applied_.push_back({vm, previous, checkpoint});
+  if (watched != watched_.end()) watched->second.reached = checkpoint.position.number;
 }
 
 void Backups::tick() {
@@ -190,7 +219,7 @@ void Backups::note_deletions() {
   for (auto& [vm, watched] : watched_) {
     const VmRecord* record = services_.node.known_record(watched.images.name);
     if (record != nullptr && record->shows_deleted(vm) && !std::exchange(watched.deleted, true))
-      mark_deleted(*record, vm, watched.replaces);
+      mark_deleted(*record, vm, watched);
   }
 }
 
@@ -260,10 +289,15 @@ void Backups::deleted(const VmRecord& tombstone) {
   watched_.contains(tombstone.id) ? look() : mark_deleted(tombstone, tombstone.id, {});
 }
 
-void Backups::mark_deleted(const VmRecord& record, VmId vm, VmId original) {
-  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm, original] {
-    const int64_t time_ms = wall_clock_ns() / Duration(1ms).count();
-    clerk.deletions.add({name, vm}, {time_ms, generation, clerk.sender.has_begun(vm)});
+void Backups::mark_deleted(const VmRecord& record, VmId vm, const Watched& watched) {
+  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm,
+               original = watched.replaces,
+               checkpoint = std::max(watched.reached, watched.images.applying.number)] {
+    const int64_t time_ms = std::max(wall_clock_ns() / Duration(1ms).count(), clerk.sender.latest_ms(vm));
+    clerk.deletions.add({name, vm}, {.time_ms = time_ms,
+                                     .generation = generation,
+                                     .begun = clerk.sender.has_begun(vm),
+                                     .checkpoint = checkpoint});
     // The store knows this VM only as its original, which a later restore would otherwise bring back.
     if (original)
       clerk.deletions.add({name, original}, {.time_ms = time_ms, .generation = generation, .replaced = true});

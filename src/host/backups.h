@@ -11,6 +11,8 @@ namespace keel::host {
 // For the core thread.
 class Backups {
  public:
+  static Result<std::shared_ptr<backup::ObjectStore>> open_store(const HostConfig& config);
+
   Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store);
   ~Backups();
 
@@ -37,13 +39,14 @@ class Backups {
     bool deleted = false;
     VmId replaces;  // As in VmStatus, until this VM has a backup of its own.
     uint64_t wish = 0;
+    CheckpointNumber reached = 0;  // As far as this host knows.
     std::shared_ptr<const storage::ImageReader> reader;
   };
 
   void tick();
   void look();
   void note_deletions();
-  void mark_deleted(const VmRecord& record, VmId vm, VmId original);
+  void mark_deleted(const VmRecord& record, VmId vm, const Watched& watched);
   void note_originals(const std::vector<VmStatus>& held);
   std::optional<backup::Source> watch(Watched& watched, ImageProgress images);
   void on_damage(const ImageProgress& before, const std::string& why);

@@ -374,7 +374,7 @@ class Daemon : Observer {
                                lasting_.outlet_trust,
                                lasting_.https});
     if (config_.backup) {
-      const auto store = backup::open_store(config_.backup->location);
+      const auto store = Backups::open_store(config_);
       if (!store) return pass_on(store);
       services_->backups = &backups_.emplace(*services_, *store);
     }

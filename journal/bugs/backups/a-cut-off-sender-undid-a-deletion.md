@@ -8,6 +8,6 @@ Found by a tester (a model), who tried to break the fixes of backups.
 
 **Fix.** They must also have a new checkpoint, which a host that is cut off cannot get.
 
-**Cost, and what is left.** A VM that returns in its old generation counts as deleted until it has run. The deletion is still missed if the second object after the mark has checkpoints that the first lacks, as when the store held up the first, and its sender never returns.
+**Cost, and what is left.** A VM that returns in its old generation counts as deleted until it has run. [A later fix](late-checkpoints-undid-a-deletion.md) covers a sender with checkpoints still to send.
 
 **Test.** `test_a_vm_stays_deleted_although_a_sender_that_was_cut_off_went_on`.

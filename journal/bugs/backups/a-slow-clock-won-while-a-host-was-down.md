@@ -8,6 +8,6 @@ Found by a tester (a model), who tried to break the fixes of backups.
 
 **Fix.** The time that was last agreed, carried on by the monotonic clock, has the casting vote. Each host learns it from orders, so it outlasts a failover.
 
-**Cost, and what is left.** It is only in memory. If a VM's two hosts have not heard a third since they started or since the VM was made, the earlier clock still wins.
+**Cost, and what is left.** It is only in memory. [A later fix](two-clocks-had-no-third.md) covers two hosts that have heard no third.
 
 **Test.** `test_a_slow_clock_changes_no_prune_while_another_host_is_down`.

@@ -8,6 +8,6 @@ Found by a tester (a model), who tried to break the fixes of backups.
 
 **Fix.** It finds the nearest mount above the store, and refuses while that is further up than it has been.
 
-**Cost, and what is left.** One `statx` for each level. A host that starts with the share unmounted cannot tell.
+**Cost, and what is left.** One `statx` for each level. [A later fix](a-host-started-without-its-share.md) covers a host that starts with the share unmounted.
 
 **Test.** `test_a_store_below_a_mount_point_learns_of_a_deletion_while_it_was_unmounted`.

@@ -10,7 +10,7 @@ Found by a tester (a model), with `clock-step-makes-prune-drop-kept-history` and
 Readers check times against the order of objects. If anything that was stored before the chosen instant is dated after the time, `--at` refuses and `prune` keeps from the earlier reading. `--checkpoint` settles it, or one such object would shut off weeks of history.
 The lag is monotonic time since the oldest checkpoint that the store lacks. Orders carry it, so it outlasts a failover.
 
-**Cost.** New fields in orders and reports. The lag starts from 0 if all of a VM's hosts restart together.
+**Cost.** New fields in orders and reports.
 
 **Not chosen.** The check of order alone misses a clock that is wrong from a VM's first object. Making times rise from parent to child would carry one fast clock into every later object.
 

@@ -10,6 +10,6 @@ Found by a tester (a model), with `a-passing-s3-error-fails-every-restore` and `
 
 **Cost.** A command takes 6 s longer to give up on a dead bucket. A store that takes over 2 s for every batch has the two backups take turns, which can double the writes.
 
-**What is left.** Several faults within seconds can still call for a new base, and so pass 10 s, as `test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks` shows. Letting the primary send for a while might avoid that, and is untried.
+**What was left.** [Two lost disks still called for a base](two-lost-disks-called-for-a-base.md).
 
 **Test.** `test_a_restore_repeats_requests_that_fail_in_passing`, `EndsABaseInAStoreThatRefusesEachWriteTwice` and `KeepsWithinTenSecondsWhenItsSenderStalls`.

@@ -157,7 +157,8 @@ Result<> Archive::survey(Backup& backup, bool has_namesakes) {
   KEEL_TRY(opened);
   backup::History& history = backup.history.emplace(std::move(*opened));
   const Result<backup::Reading> reading =
-      history.read_time(time_ms_, options_.checkpoint.value_or(UINT64_MAX));
+      key_ && !options_.checkpoint ? read_time(*store_, *key_, history, time_ms_)
+                                   : history.read_time(time_ms_, options_.checkpoint.value_or(UINT64_MAX));
   KEEL_TRY(reading);
   backup.instant = options_.checkpoint ? reading->latest : reading->earliest;
   if (!options_.checkpoint) backup.doubt = doubt_in(*reading);

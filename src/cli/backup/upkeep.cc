@@ -62,7 +62,7 @@ Result<BackupLine> prune(Archive& archive, const Options& options, Backup& backu
   KEEL_TRY(history.list_all());
   const backup::Tenure tenure = backup::Tenure::of(history);
   const bool is_over = options.archive.deleted && tenure.is_deleted_by(archive.time_ms()) &&
-                       tenure.last_ms <= archive.time_ms();
+                       tenure.last_ms <= archive.time_ms() && backup.doubt.empty();
   const uint64_t first_kept = is_over          ? UINT64_MAX
                               : backup.instant ? history.first_needed_from(*backup.instant)
                                                : 0;
@@ -80,14 +80,16 @@ Result<BackupLine> prune(Archive& archive, const Options& options, Backup& backu
       options.dry_run ? Removal::gone : remove_in_turn(archive.store(), backup.vm, names);
   KEEL_TRY(removal);
   const bool hidden = *removal == Removal::hidden;
+  const bool may_hide = options.dry_run && options.archive.location.is_url();  // Only a removal shows that.
   const char* verb = options.dry_run ? "would drop" : hidden ? "hid" : "dropped";
   BackupLine line{
       {{"objects", names.size()},
        {"bytes", bytes},
-       {"versions_remain", hidden},
+       {"versions_remain", may_hide ? Json() : Json(hidden)},
        {"ambiguous", !backup.doubt.empty()}},
       fmt::format("{} {} objects, {:.1f} MiB", verb, names.size(), static_cast<double>(bytes) / MiB)};
   if (hidden) line.text += "; the bucket keeps their versions until a rule of its own expires those";
+  if (may_hide) line.text += "; a bucket with versioning would only hide them";
   if (!backup.doubt.empty()) line.text += "; it kept what is in doubt: " + backup.doubt;
   return line;
 }

@@ -48,6 +48,7 @@ struct BackupOrder {
   Duration lag{};
   int64_t time_ms = 0;                       // The middle one of its hosts' wall clocks.
   std::optional<BackupHostnames> hostnames;  // The holder's, if another host's are older.
+  int64_t latest_ms = 0;  // The latest of those clocks, if too few are known to tell whether it is wrong.
 };
 
 struct BackupReport {
