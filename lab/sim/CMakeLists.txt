@@ -3,7 +3,8 @@ keel_library(keel_sim
           check/audit.cc check/audited_store.cc check/replica_audit.cc check/vm_audit.cc
           world/fake_bank.cc world/fake_disk.cc world/fake_lease_store.cc world/fake_machine.cc
           world/fake_network.cc world/fake_receiver.cc world/guest.cc world/host.cc world/queued_store.cc world/world.cc
-  DEPS keel_control keel_protocol keel_storage_fake keel_ledger)
+          backup_trial.cc check/backup_audit.cc world/backups.cc
+  DEPS keel_backup keel_control keel_protocol keel_storage_fake keel_ledger)
 
 keel_program(keel-sim SOURCES main.cc DEPS keel_sim)
 
@@ -21,5 +22,6 @@ keel_test(sim_test
   DEPS keel_sim)
 add_test(NAME sim.seeds COMMAND keel-sim --seeds 3000)
 add_test(NAME sim.site_seeds COMMAND keel-sim --sites --seeds 300)
-set_tests_properties(sim.seeds sim.site_seeds PROPERTIES TIMEOUT 1200)
+add_test(NAME sim.backup_seeds COMMAND keel-sim --backups --seeds 200)
+set_tests_properties(sim.backup_seeds sim.seeds sim.site_seeds PROPERTIES TIMEOUT 1200)
 add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)

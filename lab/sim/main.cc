@@ -57,6 +57,8 @@ int run(int argc, char** argv) {
   app.add_flag("--trace", trace, "Print all that happens in it")->needs(one);
   bool sites = false;
   app.add_flag("--sites", sites, "Draw clusters of three or four sites, which also fail as wholes");
+  bool backups = false;
+  app.add_flag("--backups", backups, "Back one VM up, and check what can be restored")->excludes("--sites");
   FleetPlan plan;
   auto* fleet = app.add_subcommand("fleet", "Lose a rack of a large fleet, and report each host's load");
   fleet->add_option("--hosts", plan.hosts, "In 10 racks, each with 20 primaries")
@@ -71,7 +73,7 @@ int run(int argc, char** argv) {
   }
   if (plan.sites > 0) plan.racks = 4 * plan.sites;
   if (*fleet) return lose_part_of(plan);
-  const TrialKind trial = sites ? run_trial_with_sites : run_trial;
+  const TrialKind trial = backups ? run_trial_with_backups : sites ? run_trial_with_sites : run_trial;
   return *one ? replay(trial, seed, trace) : search(trial, sweep);
 }
 

@@ -13,5 +13,7 @@ struct Verdict {
 Verdict run_trial(uint64_t seed, Tracer tracer = nullptr);
 // The same on six to eight hosts in three or four sites, which also fail as wholes.
 Verdict run_trial_with_sites(uint64_t seed, Tracer tracer = nullptr);
+// One VM with backups, through wrong clocks, a failing store and a forced recovery too.
+Verdict run_trial_with_backups(uint64_t seed, Tracer tracer = nullptr);
 
 }  // namespace keel::sim

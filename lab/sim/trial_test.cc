@@ -29,6 +29,14 @@ TEST(Trial, TracingChangesNothing) {
   }
 }
 
+TEST(Trial, WhatIsCalledBackedUpRestoresExactly) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const Verdict verdict = run_trial_with_backups(seed);
+    ASSERT_EQ(verdict.failure, "") << seed;
+    EXPECT_TRUE(seed > 5 || verdict.counters == run_trial_with_backups(seed).counters) << seed;
+  }
+}
+
 TEST(Fleet, WorkForEachHostStaysFlatAsTheFleetGrows) {
   const FleetReport small = run_fleet({.hosts = 40, .vms_per_host = 10});
   const FleetReport large = run_fleet({.hosts = 120, .vms_per_host = 10});

@@ -2,6 +2,7 @@
 
 #include "protocol/timing.h"
 #include "sim/describe.h"
+#include "sim/world/backups.h"
 #include "sim/world/world.h"
 
 namespace keel::sim {
@@ -54,6 +55,7 @@ void Host::start() {
     const bool answers = world_.answers_at(address);
     process.post(answers ? 1ms : sim_.random.spread(1ms, 1s), [done, answers] { done(answers); });
   };
+  if (world_.vault) life_->backups = std::make_unique<HostBackups>(*world_.vault, *this, process);
   life_->node = std::make_unique<Node>(config, ports, std::move(opened->recovered));
   if (world_.setup.controller) life_->control = std::make_unique<Control>(control_config(), node(), ports);
   keep_ticking(process, sim_.random.between(0ns, timing::kTick));
@@ -201,6 +203,7 @@ void Host::receive(const HostId& from, Message message) {
   if (const Beat* beat = std::get_if<Beat>(&message)) return life_->beats.push_back({from, *beat});
   life_->process.run([this, &from, message = std::move(message)]() mutable {
     if (sim_.tracing()) sim_.trace("{} <- {} {}", machine, from, describe(message));
+    if (life_->backups) backups().notice(from, message);
     world_.audit.handling = write_route(message);
     node().receive(from, std::move(message));
     world_.audit.handling.reset();
@@ -222,6 +225,10 @@ void Host::send(const HostId& to, Message message) {
 }
 
 std::vector<HostId> Host::hosts() const { return world_.names(); }
+
+void Host::applying(VmId vm, Position previous, const Checkpoint& checkpoint) {
+  if (life_->backups) backups().applying(vm, previous, checkpoint);
+}
 
 void Host::event(const Event& event) {
   sim_.trace("{} * {} {} g{} {}", machine, to_string(event.kind), event.vm, event.generation, event.detail);

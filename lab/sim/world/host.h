@@ -12,6 +12,7 @@
 
 namespace keel::sim {
 
+class HostBackups;
 class World;
 
 // Each way of stopping it does nothing to a host that is already down, and `start` nothing to one that is up.
@@ -49,6 +50,7 @@ class Host final : public Network, public Observer {
   Node& node() { return *life_->node; }
   Control& control() { return *life_->control; }
   storage::DiskStore& store() { return *life_->store; }
+  HostBackups& backups() { return *life_->backups; }
   FakeMachines& machines() { return life_->machines; }
   void rebuild(RebuildOptions options, Callback<Rebuilt> done);
   LeaseStore& unchecked_leases() { return life_->leases; }
@@ -58,6 +60,7 @@ class Host final : public Network, public Observer {
   std::vector<HostId> hosts() const override;
   void event(const Event& event) override;
   void committed(size_t /*bytes*/, Duration /*took*/) override {}
+  void applying(VmId vm, Position previous, const Checkpoint& checkpoint) override;
 
   const size_t index;
   const HostId name;
@@ -83,6 +86,7 @@ class Host final : public Network, public Observer {
     bool pulse_frozen = false;
     std::unique_ptr<Node> node;
     std::unique_ptr<Control> control;
+    std::unique_ptr<HostBackups> backups;  // Only in a world with a vault.
     bool disk_failed = false;
   };
 

@@ -1,6 +1,7 @@
 #include "sim/world/world.h"
 
 #include "sim/describe.h"
+#include "sim/world/backups.h"
 
 namespace keel::sim {
 
@@ -27,6 +28,7 @@ World::World(Setup chosen)
     return found == by_name_.end() ? 0ns : network.hold_up(found->second->index);
   };
   for (FakeBank& each : banks) each.hold_up = leases.hold_up;
+  if (setup.backups) vault = std::make_shared<Vault>(sim);
   for (Host& each : hosts) each.start();
 }
 

@@ -7,6 +7,8 @@
 
 namespace keel::sim {
 
+struct Vault;
+
 struct Setup {
   uint64_t seed = 1;
   size_t hosts = 3;
@@ -27,7 +29,8 @@ struct Setup {
                                       .least = 4 * MiB,
                                       .new_key = storage::segments::Settings::tiny(1).new_key},
                          .scrub_bytes_per_s = 0};
-  size_t outlets = 1;  // With more, each program is given some of them, in some order.
+  size_t outlets = 1;    // With more, each program is given some of them, in some order.
+  bool backups = false;  // Of one VM.
   Tracer tracer;
 };
 
@@ -75,6 +78,7 @@ class World {
   FakeBank& bank = banks.front();
   FakeReceiver receiver{sim, audit};
   std::function<void(Host&, const Event&)> on_event;  // From inside the Node, so it may only schedule.
+  std::shared_ptr<Vault> vault;                       // With `backups`.
   std::deque<Host> hosts;
 
  private:
