@@ -461,6 +461,7 @@ paths:
       parameters:
         - &copy_name {name: name, in: query, description: "If `path` is a folder, the copy goes under this name in it", schema: {type: string}}
         - &copy_request {name: request, in: query, description: Tells a repeat from a second copy, schema: {type: string}}
+        - &copies_settled {name: old_copies_settled, in: query, description: Confirms for good that no copy which release 0.5.0 made will be repeated, schema: {type: boolean, default: false}}
         - {name: mode, in: query, description: Octal, schema: {type: string, default: "644"}}
         - {name: modified, in: query, description: Seconds since 1970, schema: {type: integer, minimum: 0}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
@@ -485,7 +486,7 @@ paths:
       description: >-
         The archive is not compressed, and the folder is made if it is missing. An entry that is absolute, has `..` or
         lies behind a link gets 400.
-      parameters: [*copy_name, *copy_request]
+      parameters: [*copy_name, *copy_request, *copies_settled]
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *copied
     get:

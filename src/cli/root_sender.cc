@@ -1,6 +1,7 @@
 #include "cli/root_sender.h"
 
 #include "base/codec.h"
+#include "cli/text.h"
 #include "protocol/limits.h"
 #include "protocol/program/program.h"
 #include "protocol/wire/reasons.h"
@@ -57,6 +58,12 @@ Result<> check_size(const files::Parcel& parcel) {
 
 }  // namespace
 
+// A program's name is a path only in a VM with a root. The host checks this too.
+bool has_root(const Json& vm) {
+  const Json& program = vm.at("program");
+  return !program.is_null() && program.at("name").get<std::string>().starts_with('/');
+}
+
 Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files::Tree& tree,
                              const RootOptions& options) {
   size_t traffic = 0;
@@ -64,6 +71,21 @@ Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files:
   if (!compared) return pass_on(compared);
   return RootCheck{compared->comparison.changes, std::move(compared->comparison.conflicts),
                    encode(compared->parcel)};
+}
+
+Result<> check_files_returned(ApiClient& api, const std::string& vm) {
+  size_t traffic = 0;
+  const auto found = ask<files::Comparison>(api, vm_target(vm) + "/files?compare=true", {}, traffic);
+  // The restart has been made, and a failure here would invite a second.
+  if (!found)
+    fmt::print(stderr, "keel: it is not known whether all of {}'s files went back: {}\n", vm,
+               printable(found.error().message));
+  if (!found || found->conflicts.empty()) return {};
+  return fail(Errc::conflict,
+              "its old program is back, but not its {}, where the guest has written since. A restart with "
+              "the old root "
+              "and --overwrite would set that data aside",
+              printable(some_of(found->conflicts)));
 }
 
 Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions& restart,

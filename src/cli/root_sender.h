@@ -15,9 +15,14 @@ struct RootCheck {
   std::string outline;                 // The root's parcel, without the bytes of any file.
 };
 
+bool has_root(const Json& vm);
+
 // Changes nothing.
 Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files::Tree& tree,
                              const RootOptions& options);
+
+// Fails if the guest's data has kept out any file of the release that the VM has gone back to.
+Result<> check_files_returned(ApiClient& api, const std::string& vm);
 
 // As ApiClient::restart_vm, with the tree in place of `spec.program`. `traffic` grows by the bytes of the
 // bodies that go either way.

@@ -23,6 +23,7 @@ struct Options {
   std::string from;
   std::string to;
   std::string request;
+  bool old_copies_settled = false;
 };
 
 struct VmPath {
@@ -69,9 +70,11 @@ Result<> copy_in(const Cli& cli, ApiClient& api, const Options& options, const V
   Result<HttpCall> call = call_to_copy(options.from, to);
   if (!call) return pass_on(call);
   std::random_device random;
-  const std::string request =
-      options.request.empty() ? fmt::format("{:08x}{:08x}", random(), random()) : options.request;
+  const std::string request = options.request.empty()
+                                  ? fmt::format("{}{:08x}{:08x}", files::kDrawnRequest, random(), random())
+                                  : options.request;
   call->target += "&request=" + url_escape(request);
+  if (options.old_copies_settled) call->target += "&old_copies_settled=true";
   const Result<Json> summary = api.call(*call).and_then(body_json);
   if (!summary && summary.error().code == Errc::unknown) {
     return reword(summary.error(),
@@ -134,6 +137,8 @@ void add_vm_cp_command(Cli& cli, CLI::App& vm) {
       .add_option("--request", options->request,
                   "A name for a copy in. The VM makes only one copy under each")
       ->type_name("ID");
+  command.add_flag("--old-copies-settled", options->old_copies_settled,
+                   "Confirm for good that no copy which release 0.5.0 made will be repeated");
 }
 
 }  // namespace keel::cli

@@ -199,12 +199,6 @@ Result<> create(const Cli& cli, ApiClient& api, const CLI::App& command, Options
   });
 }
 
-// A program's name is a path only in a VM with a root. The host checks this too.
-bool has_root(const Json& vm) {
-  const Json& program = vm.at("program");
-  return !program.is_null() && program.at("name").get<std::string>().starts_with('/');
-}
-
 // A VM that is between two primaries does not show its program, on which the command's meaning depends.
 Result<Json> get_with_program(ApiClient& api, const std::string& name) {
   // In these states, only a guest of 0.1.0 has none.
@@ -268,6 +262,9 @@ Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Option
       options.back ? go_back(api, *vm, options, manner) : go_forward(api, *vm, command, options, manner);
   // The message may quote the new program's console.
   if (!recorded) return reword(recorded.error(), "{}", printable(recorded.error().message));
+  if (options.back && has_root(*vm)) {
+    if (Result<> returned = check_files_returned(api, options.spec.name); !returned) return returned;
+  }
   return settle(cli, api, recorded, options, recorded->at("goal").at("run") ? "running" : "stopped");
 }
 

@@ -303,6 +303,11 @@ Result<> check_verdict(const CopyVerdict& verdict) {
       return fail(Errc::conflict, reason::kOtherCopy,
                   "nothing was copied, because an earlier copy with this `request` had other files or "
                   "another target");
+    case ESTALE:
+      return fail(Errc::conflict, reason::kOtherCopy,
+                  "nothing was copied, because release 0.5.0 made copies into this VM and kept no names, so "
+                  "it may have made "
+                  "this one. Once none of those can be repeated, make one copy with --old-copies-settled");
     case E2BIG:
       return fail(Errc::conflict, reason::kNoRoom,
                   "the copy would change too many of the VM's folders in one step. Copy it in parts");

@@ -8,6 +8,9 @@
 
 namespace keel::files {
 
+// Begins each `request` that Keel draws, which none of 0.5.0 did.
+inline constexpr std::string_view kDrawnRequest = "keel-drawn-";
+
 // Room for an archive's headers, beside limits::kCopyBytes.
 inline constexpr size_t kLargestCopyArchive = 320 * MiB;
 

@@ -7,9 +7,14 @@ namespace {
 
 constexpr const char* kFile = "copy-names";
 
+struct Kept {
+  uint64_t request = 0;
+  uint64_t contents = 0;
+};
+
 struct Bucket {
   uint64_t count = 0;
-  std::array<CopyName, kBlockSize / sizeof(CopyName) - 1> names{};
+  std::array<Kept, kBlockSize / sizeof(Kept) - 1> names{};
 };
 
 struct Search {
@@ -24,7 +29,7 @@ Search search(Volume& volume, Inode file, uint64_t request) {
     Bucket bucket;
     volume.read(file, offset, {reinterpret_cast<char*>(&bucket), sizeof bucket});
     const auto used = std::span(bucket.names).first(std::min(bucket.count, bucket.names.size()));
-    if (const auto found = std::ranges::find(used, request, &CopyName::request); found != used.end())
+    if (const auto found = std::ranges::find(used, request, &Kept::request); found != used.end())
       return {found->contents};
     if (used.size() < bucket.names.size()) return {std::nullopt, offset, used.size()};
   }
@@ -46,7 +51,8 @@ void add_copy_name(Volume& volume, CopyName name) {
   Inode file = file_on(volume);
   if (file == 0) file = volume.make({volume.hidden_folder(), kFile}, S_IFREG | S_IRWXU);
   const Search room = search(volume, file, name.request);
-  volume.write(file, room.offset + offsetof(Bucket, names) + room.count * sizeof name, encode(name));
+  volume.write(file, room.offset + offsetof(Bucket, names) + room.count * sizeof(Kept),
+               encode(Kept{name.request, name.contents}));
   volume.write(file, room.offset, encode(room.count + 1));
 }
 

@@ -37,8 +37,16 @@ struct CopyEnd {};
 // Follows CopyEnd in its piece, where the kernel of 0.5.0 does not look. That knows a repeat only by its id,
 // which depends on the files' times.
 struct CopyName {
+  // Whether it could be a repeat of a copy whose name the disk lacks, as 0.5.0 kept none.
+  enum class Past : uint8_t {
+    unknown,
+    none,     // Keel has drawn the name since.
+    settled,  // The sender says that no such copy will be repeated, now or later.
+  };
+
   uint64_t request = 0;
   uint64_t contents = 0;  // With the paths, but no modes or times.
+  Past past = Past::unknown;
 };
 
 // For a VM in which no kernel runs. The answer is a CopyVerdict, or empty if the copy has not been made.

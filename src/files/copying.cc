@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kIncoming = "incoming";
 constexpr const char* kCopies = "copies";
+constexpr const char* kSettled = "copies-settled";
 
 Place place_in(Volume& volume, Inode folder, std::string name) {
   const Inode inode = folder != 0 ? volume.find(folder, name) : 0;
@@ -29,6 +30,18 @@ std::vector<Place> places_in(Volume& volume, Inode folder) {
 
 std::span<char> bytes_of(std::span<uint64_t> numbers) {
   return {reinterpret_cast<char*>(numbers.data()), numbers.size_bytes()};
+}
+
+Inode own_file(Volume& volume, const char* name) {
+  const Place place = place_in(volume, volume.hidden_folder(), name);
+  return place.inode != 0 ? place.inode : volume.make(place, S_IFREG | S_IRWXU);
+}
+
+uint64_t count_in(Volume& volume, const char* name) {
+  uint64_t count = 0;
+  if (const Inode file = place_in(volume, volume.hidden_folder(), name).inode; file != 0)
+    volume.read(file, 0, bytes_of({&count, 1}));
+  return count;
 }
 
 // To move files changes a block of each of the two folders, and a transaction cannot hold that for thousands
@@ -192,6 +205,9 @@ bool CopyReceiver::take_step(CopyEnd) {
     if (earlier->error != 0) throw Refusal{earlier->error};
     return true;
   }
+  if (name_ && name_->past == CopyName::Past::unknown &&
+      count_in(volume_, kCopies) > count_in(volume_, kSettled))
+    throw Refusal{ESTALE};
   volume_.change([&] {
     merge(staged(""), find_target());
     remember();
@@ -238,11 +254,13 @@ void CopyReceiver::merge(const Place& from, const Place& to) {
 }
 
 void CopyReceiver::remember() {
-  if (name_) add_copy_name(volume_, *name_);
-  const Place place = place_in(volume_, volume_.hidden_folder(), kCopies);
-  const Inode file = place.inode != 0 ? place.inode : volume_.make(place, S_IFREG | S_IRWXU);
-  uint64_t count = 0;
-  volume_.read(file, 0, bytes_of({&count, 1}));
+  const uint64_t count = count_in(volume_, kCopies);
+  if (name_) {
+    add_copy_name(volume_, *name_);
+    const uint64_t settled = name_->past == CopyName::Past::settled ? count : count_in(volume_, kSettled);
+    volume_.write(own_file(volume_, kSettled), 0, encode(settled + 1));
+  }
+  const Inode file = own_file(volume_, kCopies);
   volume_.write(file, (1 + count % kRememberedCopies) * sizeof count, encode(copy_.id));
   volume_.write(file, 0, encode(count + 1));
 }

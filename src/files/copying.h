@@ -2,6 +2,7 @@
 //
 //   incoming   the copy that is arriving, out of the program's sight
 //   copies     a count, and then a ring with the ids of the latest copies, for kernels and hosts of 0.5.0
+//   copies-settled  how many of that count have a name, or will not be repeated
 //   copy-names see copy_names.h
 //
 // One transaction moves the first into place and adds to the others. So the program sees all of a copy or

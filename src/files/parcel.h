@@ -89,6 +89,7 @@ struct Source {
   std::vector<Chunk> chunks;
 };
 
+// An empty parcel stands for the current release's own root, and gets only the conflicts.
 struct Comparison {
   uint64_t changes = 0;                // Paths that would differ from the current release's.
   std::vector<std::string> conflicts;  // Those of them that the guest has written.

@@ -109,7 +109,7 @@ struct Vm {
   }
 
   void as_guest(const std::function<void(Volume&)>& steps) {
-    Volume volume(disk, Volume::Start::open, no_clock);
+    Volume volume(disk, Volume::Start::open, [] { return timespec{1, 0}; });
     volume.change([&] {
       steps(volume);
       volume.free_orphans([](Inode) { return false; });
@@ -716,13 +716,15 @@ TEST(Release, TheGuestsOwnHardLinksAndModesStay) {
 }
 
 TEST(Release, AnEarlierKeelsHardLinksArePartedWhereTheGuestCannotHaveMadeThem) {
-  const auto names_after_parting = [](bool guest_adds_a_file) {
+  const auto names_after_parting = [](bool guest_sets_its_mode) {
     Vm vm{{"books/a", "head"}, {"books/b", "books/a", 0}};
     vm.as_guest([&](Volume& volume) {
       const Inode hidden = volume.hidden_folder();
       volume.remove({hidden, "links-" + vm.current, volume.find(hidden, "links-" + vm.current)});
     });
-    if (guest_adds_a_file) vm.write("/books/log", "row");
+    vm.write("/books/log", "row");
+    if (guest_sets_its_mode)
+      vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/books/a").inode, {S_IFREG | 0400}); });
     EXPECT_EQ(vm.give({{"books/a", "head"}, {"books/b", "head"}}), "");
     return vm.status("/books/a").st_nlink;
   };
@@ -730,6 +732,24 @@ TEST(Release, AnEarlierKeelsHardLinksArePartedWhereTheGuestCannotHaveMadeThem) {
   // An open bug: nothing tells this link from one of the guest's.
   const nlink_t names = names_after_parting(true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, 1), "names");
+}
+
+TEST(Release, TheGuestsModeOnAnEarlierKeelsDisk) {
+  Vm vm({{"book", ""}}, Vm::Maker::earlier_keel);
+  vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/book").inode, {S_IFREG | 0400}); });
+  ASSERT_EQ(vm.give({{"book", ""}}), "");
+  // An open bug: nothing tells this mode from one that the last root had, and the new one is to change.
+  const mode_t mode = vm.status("/book").st_mode;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mode, S_IFREG | 0400), "mode");
+}
+
+TEST(Release, AComparisonNamesWhatTheGuestsDataKeptFromGoingBack) {
+  Vm vm{{"fee", "1"}, {"ledger", ""}, {"code", "1"}};
+  vm.give({{"fee", "100"}, {"code", "2"}});
+  for (const char* path : {"/fee", "/ledger"}) vm.write(path, "101");
+  EXPECT_THAT(vm.ask<Comparison>(Ask::compare, {}).conflicts, ElementsAre());
+  vm.go_back();
+  EXPECT_THAT(vm.ask<Comparison>(Ask::compare, {}).conflicts, ElementsAre("/fee"));
 }
 
 TEST(Release, ALinkOfTheReleaseBeforeLastDoesNotReturn) {

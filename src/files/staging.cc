@@ -62,6 +62,7 @@ class Staging {
   }
 
   Comparison compare() {
+    if (!parcel_.base && parcel_.items.empty()) return {.conflicts = withheld()};
     Comparison found{.conflicts = conflicts()};
     if (unclear_overwrite_) ++found.changes;  // So that the root is sent, and refused.
     found.changes += store_.count_wrong_links(base_, base_links_, next_, next_links_);
@@ -209,9 +210,13 @@ class Staging {
     if (base_links_.empty()) base_links_ = surely_shipped(std::move(linked));
   }
 
-  // An earlier Keel recorded no links. The guest has added no name to a folder that still has its stamp.
+  // An earlier Keel recorded no links. The guest has added no name to a folder that still has its stamp, nor
+  // to a file that still has no time of change, as those of a first root begin.
   Links surely_shipped(Links linked) {
-    std::erase_if(linked, [this](const auto& link) { return !volume_.stamp(at(link.first).folder); });
+    std::erase_if(linked, [this](const auto& link) {
+      const Place place = at(link.first);
+      return !volume_.stamp(place.folder) && volume_.status(place.inode).st_ctime != 0;
+    });
     return in_groups(linked);
   }
 
@@ -434,6 +439,17 @@ class Staging {
       } else {
         paths.push_back(path);
       }
+    }
+    return paths;
+  }
+
+  // The current release's files that wait in their slots, because the guest's data is in their way.
+  std::vector<std::string> withheld() {
+    std::vector<std::string> paths;
+    for (const auto& [path, item] : base_) {
+      if (!item.is_folder() && store_.in_slot(item) != 0 && at(path).inode != 0 &&
+          !store_.has_content_of(item))
+        paths.push_back(path);
     }
     return paths;
   }

@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-from open_bugs import open_bug
 from test_root_growth import filer_root
 from upgrade.test_old_roots import refusal, upgrade_together
 from upgrade.test_rolling import PLACES, site  # noqa: F401
@@ -30,9 +29,8 @@ def test_a_kernel_that_could_repeat_a_copy_takes_none(site, tmp_path):  # noqa: 
     assert taken == ["1", "0"]
 
 
-@open_bug("a folder that 0.5.0 copied in is copied again under the same request, if its times have changed")
 @pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_request_from_before_the_upgrade_names_its_copy(site, tmp_path):  # noqa: F811
+def test_a_request_from_before_the_upgrade_is_not_made_again(site, tmp_path):  # noqa: F811
     c, root = site.cluster, filer_root(tmp_path / "root")
     site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 8, *PLACES)
     c.wait_until_protected("vm")
@@ -45,6 +43,11 @@ def test_a_request_from_before_the_upgrade_names_its_copy(site, tmp_path):  # no
     c.wait_until_protected("vm", timeout=120)
     c.keel("host", "raise-level")
     c.keel("vm", "restart", "vm", program="/filer")
-    os.utime(out / "batch", (1, 1))
     c.keel(*copy)
+    c.keel("vm", "cp", out, "vm:/elsewhere")  # Its name is surely new.
+    os.utime(out / "batch", (1, 1))
+    assert "--old-copies-settled" in refusal(c, *copy)
     assert [first, c.send("vm", "take /data/batch")] == ["1", "0"]
+    for later in (["mar", "--old-copies-settled"], ["apr"]):
+        c.keel(*copy[:-1], *later)
+        assert c.send("vm", "take /data/batch") == "1"

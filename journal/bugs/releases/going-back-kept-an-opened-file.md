@@ -8,6 +8,11 @@
 
 **Fix.** A file that still has its release's content, and no journal, gives way to a returning one.
 
-**Cost.** A file that the guest has really changed still stays, and the console names it. To move it aside could hide confirmed books behind an empty seed.
+A file that the guest has really changed still stays. At first only the console said so. Now `keel vm restart --back` and `keel apply` ask the disk which of the old release's files are kept out, name them and fail.
 
-**Tests.** `Release.AFileThatWasOnlyOpenedForWritingGoesBack`.
+**Why it stays.** No rule can return the fees and spare the books. Let both releases ship a file, and the guest write the later one. It may be settings. It may as well be a ledger, whose confirmed rows would vanish behind the old seed,
+or a batch that the guest has paid and emptied, whose older version would be paid again. The disk is the same in each case, and a failed rollout goes back unasked. That the file came by `keel vm cp` does not help, since unpaid batches come that way.
+
+**Cost.** Going back asks the disk one more question. If that gets no answer, the command only says so on standard error.
+
+**Tests.** `Release.AFileThatWasOnlyOpenedForWritingGoesBack`, `Release.AComparisonNamesWhatTheGuestsDataKeptFromGoingBack` and tests/test_going_back.py. tests/test_open_roots.py shows what stays.

@@ -113,6 +113,7 @@ void copy_out(const Services& services, const Exchange& original) {
 struct Order {
   Form form{};
   files::CopyBegin begin;
+  bool old_copies_settled = false;
   uint32_t permissions = 0644;  // This and the next are for Form::file.
   int64_t modified = 0;
 };
@@ -120,7 +121,9 @@ struct Order {
 Result<Order> read_order(const Exchange& exchange, Form form) {
   const Result<std::string> path = read_path(exchange);
   if (!path) return pass_on(path);
-  Order order{form, {.path = *path, .name = exchange.parameter("name").value_or("")}};
+  const Result<bool> settled = exchange.flag("old_copies_settled");
+  if (!settled) return pass_on(settled);
+  Order order{form, {.path = *path, .name = exchange.parameter("name").value_or("")}, *settled};
   const std::string& name = order.begin.name;
   if (files::name_to_copy(name) != name || name.size() > NAME_MAX || name.find('\0') != std::string::npos)
     return fail(Errc::invalid, "name must be a file's name, of up to {} bytes", NAME_MAX);
@@ -151,8 +154,11 @@ Result<Prepared> prepare(const Exchange& exchange, Order order) {
   const Result<Copy> copy = order.form == Form::file ? Copy::of_file(body, order.permissions, order.modified)
                                                      : Copy::from_tar(body);
   return copy.map([&](const Copy& all) {
-    const files::CopyName name{hash64(*exchange.parameter("request")),
-                               hash64(encode(std::vector{begin.path, begin.name}), all.hash_of_contents())};
+    files::CopyName name{hash64(*exchange.parameter("request")),
+                         hash64(encode(std::vector{begin.path, begin.name}), all.hash_of_contents())};
+    if (exchange.parameter("request")->starts_with(files::kDrawnRequest))
+      name.past = files::CopyName::Past::none;
+    if (order.old_copies_settled) name.past = files::CopyName::Past::settled;
     return Prepared{begin,
                     name,
                     all.to_pieces(begin, name),
@@ -186,7 +192,7 @@ void copy_in(const Services& services, const Exchange& original) {
   const Result<Order> order = read_order(original, form);
   if (!order) return original.refuse(order.error());
   // This host may itself repeat the request, to follow the VM.
-  original.request().query.try_emplace("request", to_hex(draw()));
+  original.request().query.try_emplace("request", std::string(files::kDrawnRequest) + to_hex(draw()));
   const auto write = [&services, order = *order](const Exchange& exchange, const VmRecord& record) {
     if (const Result<> rooted = check_has_root(services, record.id); !rooted)
       return exchange.refuse(rooted.error());
@@ -213,12 +219,12 @@ void add_file_routes(Router& router, const Services& services) {
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}/file",
               .handler = on_core(services, copy_in<Form::file>),
-              .parameters = {"path", "name", "request", "mode", "modified"},
+              .parameters = {"path", "name", "request", "old_copies_settled", "mode", "modified"},
               .max_body = limits::kCopyBytes});
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}/archive",
               .handler = on_core(services, copy_in<Form::archive>),
-              .parameters = {"path", "name", "request"},
+              .parameters = {"path", "name", "request", "old_copies_settled"},
               .max_body = files::kLargestCopyArchive});
 }
 
