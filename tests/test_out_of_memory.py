@@ -4,13 +4,10 @@ import shutil
 
 import pytest
 
-from open_bugs import open_bug
 from test_restart import STARTER, keel, started
 
 
-@pytest.mark.parametrize("name, step", [
-    ("locks", "outgrow=read"),
-    pytest.param("piped", "fill-pipes", marks=open_bug("the kernel's own buffers take the last page"))])
+@pytest.mark.parametrize("name, step", [("locks", "outgrow=read"), ("piped", "fill-pipes")])
 def test_no_robust_mutex_stays_locked(steady_cluster, tmp_path, name, step):
     shutil.copy(STARTER, tmp_path / "app")
     started(steady_cluster, "create", name, "--root", tmp_path, "--disk", 32, "--", "lock", program="/app")

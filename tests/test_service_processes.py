@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_files import console
 from test_gateway import ask
 from test_languages import SOURCES, output
@@ -21,6 +20,9 @@ def application(environment, start):
         time.sleep(0.05)
     start("200 OK", [])
     return [b"credited"]
+def hang(environment, start):
+    print("hanging", flush=True)
+    time.sleep(3600)
 """
 
 
@@ -92,7 +94,6 @@ def test_the_first_process_keeps_its_range_however_many_others_have_swapped(clus
     assert "made 40000, then 200" in console(cluster, "vm")
 
 
-@open_bug("after a long stop, gunicorn takes its worker for hung and kills it")
 def test_a_stop_does_not_make_a_supervisor_kill_its_worker(cluster, root):
     service = Service(cluster, "/usr/bin/gunicorn", "--root", root, "--memory", 256, "--",
                       "--bind", ":8080", "--timeout", 10, "transfer")
@@ -103,3 +104,15 @@ def test_a_stop_does_not_make_a_supervisor_kill_its_worker(cluster, root):
         time.sleep(11)
         cluster.keel("vm", "start", service.name)
     assert service.ask(number=1).body == b"credited"
+
+
+def test_a_supervisor_still_kills_a_worker_that_hangs_across_a_stop(cluster, root):
+    service = Service(cluster, "/usr/bin/gunicorn", "--root", root, "--memory", 256, "--",
+                      "--bind", ":8080", "--timeout", 5, "--preload", "transfer:hang")
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(service.ask)
+        wait_for(lambda: "hanging" in console(cluster, service.name), "the request")
+        cluster.keel("vm", "stop", service.name)
+        time.sleep(2)
+        cluster.keel("vm", "start", service.name)
+    assert answer.result().status != 200 and "WORKER TIMEOUT" in console(cluster, service.name)

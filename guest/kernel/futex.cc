@@ -85,6 +85,8 @@ int64_t sys_futex(User<uint32_t> word, int operation, uint32_t value, User<times
   }
 }
 
+bool all_are_ending = false;  // To wake a waiter frees memory, which the heap may no longer be fit for.
+
 int64_t sys_set_robust_list(uint64_t head, size_t size) {
   if (size != sizeof(robust_list_head)) return -EINVAL;
   current_thread().robust_list = head;
@@ -114,7 +116,7 @@ void abandon_robust_futexes(const Thread& thread) try {
     const uint32_t value = word.read();
     if (std::cmp_not_equal(value & FUTEX_TID_MASK, thread.id)) return;
     word.write((value & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
-    wake_futex(word.address);
+    if (!all_are_ending) wake_futex(word.address);
   };
   uint64_t link = first;
   for (int count = 0; link != thread.robust_list && count < ROBUST_LIST_LIMIT; ++count)
@@ -124,6 +126,7 @@ void abandon_robust_futexes(const Thread& thread) try {
 }
 
 void abandon_all_robust_futexes() {
+  all_are_ending = true;
   Process& caller = current_process();
   for (const auto& [id, thread] : all_threads()) {
     enter_process(*thread->process);

@@ -371,6 +371,10 @@ const Calls kCalls{
 
 // An exit may come in the middle of a call that never goes on. So the end must not use the volume.
 int64_t on_runners_call(const vm::SystemCall& call) {
+  if (call.number == SYS_exit_group && call.arguments[0] != 0) {  // The heap may be half changed.
+    abandon_all_robust_futexes();
+    call_runner(vm::KernelCall::crash, &current_thread().turn, SIGKILL);
+  }
   if (call.number == SYS_exit_group) end_guest(SIGKILL);
   send_signal({.si_signo = static_cast<int>(call.arguments[1]), .si_code = SI_USER}, first_process());
   return 0;

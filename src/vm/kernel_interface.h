@@ -101,6 +101,8 @@ enum class KernelCall : uint32_t {
   // A runner older than wire version 8 gives -ENOSYS for these.
   // (). Returns 0 if `set_kind` may be given kCopyOnWrite, and -ENOSYS while the cluster has older hosts.
   start_copying_on_write = 0x1e3,
+  // (time on the wall clock). Returns for how many nanoseconds the guest has been kept from running since.
+  stood_still_since = 0x210,
 };
 
 inline constexpr int64_t kHasPieces = 2;
@@ -129,6 +131,8 @@ inline bool has_old_kernel(const GuestState& state) {
 // still have swaps to send.
 inline constexpr uint64_t kFirstToSeeToEnd = 2;
 inline constexpr uint64_t kFirstToTakePieces = 3;
+// From this one on, a jump with exit_group(1) may come amid `malloc`. The kernel then only frees its mutexes.
+inline constexpr uint64_t kFirstToEndAnywhere = 4;
 
 // Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.
 enum InputKind : uint8_t { kNoInput = 0, kAnyEvent = 1, kOutcomes = 2, kRequests = 4, kAbandonments = 8 };

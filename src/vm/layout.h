@@ -200,6 +200,12 @@ enum class Transfer : uint64_t {
   over_once_asleep,  // It has since looked for a request, and found none.
 };
 
+// A time in which the guest could not run, as in a stop, a pause or a failover.
+struct Standstill {
+  int64_t ended_ns = 0;  // By the wall clock.
+  int64_t length_ns = 0;
+};
+
 // Everything about a guest besides its memory and page table. Nothing here names a host resource.
 struct GuestState {
   uint64_t format = kImageFormat;
@@ -240,6 +246,7 @@ struct GuestState {
   uint64_t has_processes = 0;    // See KernelCall::start_processes.
   PieceWait piece_wait = PieceWait::between_copies;
   Transfer transfer = Transfer::none;
+  std::array<Standstill, 8> standstills{};  // The latest long ones, the oldest first.
 
   bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
 };

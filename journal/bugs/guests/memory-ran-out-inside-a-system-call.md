@@ -11,7 +11,9 @@ That is safe because the kernel touches the program's memory only to copy, and t
 
 **Cost.** Such a call ends its program two frames sooner.
 
-**What is left.** The kernel's heap takes frames only as it is touched. So a buffer that it has allocated can take the last frame later, perhaps inside `malloc`, where the kernel cannot be left.
+**What was left.** The kernel's heap takes frames only as it is touched. So a buffer that it has allocated can take the last frame later, perhaps inside `malloc`, where the kernel cannot be left.
 To touch the heap as it grows would close that. It was not built: buffers double, so every service would need more memory, and some that fit now would be killed with requests paid and unanswered.
 
-**Tests.** `tests/test_out_of_memory.py`. Its case `pipes` shows what is left, and is expected to fail.
+**A later fix.** The runner makes the kernel jump to its end from there too. It then only marks the robust mutexes, which needs no sound heap, and exits. It costs nothing.
+
+**Tests.** `tests/test_out_of_memory.py`.

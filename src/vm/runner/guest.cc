@@ -12,6 +12,7 @@ namespace keel::vm {
 namespace {
 
 constexpr Duration kTimeForTimers = 100ms;  // For a service that does not sleep.
+constexpr Duration kShortestStandstill = 1s;
 constexpr size_t kFewPages = 128;
 constexpr uint32_t kReservedFrames = 16;
 constexpr uint32_t kMostReservedShare = 16;
@@ -52,10 +53,24 @@ void Guest::resume() {
   // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
+  active_until_ = host_now() - Duration(down);
   // A library that finds a response and its own overdue timeout together may read the one and report the
   // other. So a service first sees to its timers, until it sleeps.
   if (state.owed_table != 0) inputs.withhold_outcomes(std::min(Duration(down), kTimeForTimers));
   show_vitals();
+}
+
+void Guest::note_let_run(Time now) {
+  const Duration length = now - std::exchange(active_until_, now);
+  if (length < kShortestStandstill) return;
+  std::shift_left(state.standstills.begin(), state.standstills.end(), 1);
+  state.standstills.back() = {wall_clock(), length.count()};
+}
+
+int64_t Guest::stood_still_since(int64_t wall_ns) const {
+  int64_t sum = 0;
+  for (const Standstill& each : state.standstills) sum += each.ended_ns > wall_ns ? each.length_ns : 0;
+  return sum;
 }
 
 uint32_t Guest::reserved_frames() const {

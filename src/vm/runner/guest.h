@@ -23,6 +23,12 @@ class Guest {
     return clock > INT64_MAX / 2 ? Time::max() : std::max(clock_zero_ + Duration(clock), Time(1ns));
   }
 
+  // Any time that is not spent in one of these two ways is a standstill. A guest is let run many times a
+  // second.
+  void note_let_run(Time now);
+  void note_slept_until(Time time) { active_until_ = std::max(active_until_, time); }
+  int64_t stood_still_since(int64_t wall_ns) const;
+
   // Writes a line of the runner's own to the console.
   [[gnu::format(printf, 2, 3)]] void note(const char* format, ...);
   void exit(int code, int signal);
@@ -51,6 +57,7 @@ class Guest {
   const Image memory_image_{Space::memory};
   const Image disk_image_{Space::disk};
   Time clock_zero_;
+  Time active_until_;
   AddressSpace space_;
 
  public:

@@ -257,6 +257,9 @@ bool KernelHost::serve_call() {
     case KernelCall::start_copying_on_write:
       result = raise_format(kForkedImageFormat, channel().control.allows_copy_on_write != 0);
       break;
+    case KernelCall::stood_still_since:
+      result = guest_.stood_still_since(static_cast<int64_t>(a));
+      break;
     case KernelCall::set_kind:
       result = set_kind(pages_of(a, b), guest_.registers.rcx);
       break;

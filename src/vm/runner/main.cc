@@ -55,6 +55,11 @@ class Runner {
     return guest_.kernel_sees_to_end() && guest_.state.killed == 0 && !kKernelPages.contains(place);
   }
 
+  bool kernel_can_free_mutexes() const {
+    const GuestState& state = guest_.state;
+    return guest_.kernel_sees_to_end() && state.killed == 0 && state.kernel_version >= kFirstToEndAnywhere;
+  }
+
   // A kernel needs these to see to its program's end.
   bool takes_last_frames(uint32_t place) const {
     const AddressSpace& space = guest_.memory.space();
@@ -86,9 +91,10 @@ class Runner {
     }
     guest_.state.call = {};
   } catch (const OutOfMemory& error) {
-    if (!kernel_can_end_at(page_of(error.address))) throw;
+    const bool is_sound = kernel_can_end_at(page_of(error.address));
+    if (!is_sound && !kernel_can_free_mutexes()) throw;
     note_no_memory(error.address);
-    termination_.kill_at_once();
+    termination_.kill_at_once(!is_sound);
   }
 
   // Most calls are of these. They change nothing that the scheduler looks at.

@@ -182,7 +182,11 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     if (parked) guest_.show_vitals();
     if (parked) link.falls_asleep(now);
     link.sleep(seen, reasons, wake);
-    if (parked) link.wakes(std::min(host_now(), until));
+    if (parked) {
+      const Time woke = std::min(host_now(), until);
+      link.wakes(woke);
+      guest_.note_slept_until(woke);
+    }
     if (dozing) {
       const Duration slept = host_now() - now;
       cut_due_ = std::min(cut_due_ + slept + slept / kWakingShare, quiet_ends_);
@@ -195,6 +199,7 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
 }
 
 void Scheduler::let_run(Time now, Time wake) {
+  guest_.note_let_run(now);
   if (!has_run()) {
     cut_due_ = now + kLongestEpoch;
     wake = std::min(cut_due_, guest_.memory.preloading_due());

@@ -61,12 +61,13 @@ bool Termination::replaces_call() {
   return true;
 }
 
-void Termination::kill_at_once() {
+void Termination::kill_at_once(bool amid_own_memory) {
   guest_.state.killed = 1;
   if (kernel_.thread_running()) return kernel_.stop_thread(Stop::fault, {.signal = SIGKILL});
   Registers& registers = guest_.registers;
   const uint64_t arguments = (registers.rsp - kBelowFrames) / kStackAlignment * kStackAlignment;
-  if (system_calls_.put(arguments, SystemCall{SYS_exit_group}) != 0) return guest_.exit(0, SIGKILL);
+  if (system_calls_.put(arguments, SystemCall{SYS_exit_group, {amid_own_memory}}) != 0)
+    return guest_.exit(0, SIGKILL);
   guest_.state.call = {};
   registers.rdi = arguments;
   registers.rsp = arguments - sizeof(uint64_t);  // As after a call, which never returns.

@@ -16,7 +16,7 @@ class Termination {
   // For each call through the gate. True if the signal has taken that call's place.
   bool replaces_call();
   // For a kernel that sees to its program's end. It drops any system call that it is in.
-  void kill_at_once();
+  void kill_at_once(bool amid_own_memory);
 
  private:
   bool due() const {

@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <sys/ioctl.h>
 
+#include "kernel/clocks.h"
 #include "kernel/services/files/locks.h"
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/shared_mappings.h"
@@ -163,6 +164,17 @@ int64_t DiskFile::seek(int64_t offset, int whence) {
   if (whence < SEEK_SET || whence > SEEK_END) return -EINVAL;
   const uint64_t target = static_cast<uint64_t>(std::array{int64_t{0}, position, size}[whence]) + offset;
   return target > files::kLargestFile ? -EINVAL : position = static_cast<int64_t>(target);
+}
+
+// The times of an empty file with no name can only be a sign of life, as from a worker to gunicorn's master.
+// The worker could give none while the VM stood still, so such a file does not age then.
+struct stat DiskFile::status() const {
+  struct stat status = volume().status(inode);
+  if (status.st_nlink != 0 || status.st_size != 0) return status;
+  const int64_t lost = call_runner(vm::KernelCall::stood_still_since, nanoseconds_in(status.st_ctim));
+  for (timespec* time : {&status.st_ctim, &status.st_mtim})
+    time->tv_sec += std::max<int64_t>(lost, 0) / kSecond;
+  return status;
 }
 
 int64_t DiskFile::ioctl(uint32_t request, uint64_t argument) {

@@ -16,7 +16,7 @@ class DiskFile final : public File {
   int64_t read_at(std::span<char> out, uint64_t offset) override;
   int64_t write_at(std::string_view bytes, uint64_t offset) override;
   int64_t seek(int64_t offset, int whence) override;
-  struct stat status() const override { return volume().status(inode); }
+  struct stat status() const override;
   int64_t ioctl(uint32_t request, uint64_t argument) override;
   int64_t fcntl(int command, uint64_t argument) override;
   void descriptor_closed() override;
