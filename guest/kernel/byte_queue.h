@@ -24,6 +24,12 @@ class ByteQueue {
     if (taken_ >= size()) bytes_.erase(0, std::exchange(taken_, 0));
   }
 
+  // Gives back the memory that it does not need. It cannot fail.
+  void shrink() {
+    bytes_.erase(0, std::exchange(taken_, 0));
+    bytes_.shrink_to_fit();
+  }
+
   size_t pop(std::span<char> out) {
     const size_t count = view().copy(out.data(), out.size());
     drop(count);

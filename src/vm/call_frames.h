@@ -31,6 +31,7 @@ struct AnswerHeader {
   uint32_t verdict = 0;
   uint32_t offset = 0;
   uint64_t total = 0;
+  uint64_t is_stored = 0;
 };
 static_assert(sizeof(AnswerHeader) <= sizeof(keel_event::client));
 

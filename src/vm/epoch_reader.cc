@@ -111,7 +111,7 @@ Result<> EpochReader::take_call(std::string_view body) {
       256 * limits::kOpenSwaps;  // A program may close on many old responses at once.
   const auto header = take_header<CallFrame>(body);
   reply_bytes_ += body.size();
-  if (!header || header->step > static_cast<uint32_t>(CallStep::consumed) ||
+  if (!header || header->step > static_cast<uint32_t>(CallStep::wants) ||
       body.size() > limits::kCallHead + limits::kCallBody || reply_bytes_ > kMaxEpochBytes ||
       epoch_.calls.size() >= kMostSteps) {
     return bad("an invalid call");

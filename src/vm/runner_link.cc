@@ -80,7 +80,7 @@ bool RunnerLink::write_input(const GuestInput& input) {
     owner = std::string_view(request->owner).substr(0, KEEL_MAX_OWNER);
   } else if (const auto* answer = std::get_if<CallAnswer>(&input)) {
     const AnswerHeader header{answer->ticket, answer->replaces, static_cast<uint32_t>(answer->verdict),
-                              answer->offset, answer->total};
+                              answer->offset, answer->total,    answer->is_stored};
     event.type = kAnswerEvent;
     std::memcpy(event.client, &header, sizeof header);
     data = answer->piece.view();

@@ -289,8 +289,9 @@ size_t Socket::room() const {
              : kCapacity - std::min(kCapacity, peer_->received_.size());
 }
 
-void Socket::send_whole(ByteQueue bytes) {
+void Socket::send_whole(ByteQueue bytes, std::shared_ptr<void> charge) {
   peer_->received_ = std::move(bytes);
+  peer_->charge_ = std::move(charge);
   peer_->changed.wake(POLLIN);
 }
 
@@ -317,6 +318,10 @@ int64_t Socket::take(std::span<char> out, size_t skipped) {
   bytes_read_ += count;
   const bool was_full = received_.size() == kCapacity;
   received_.drop(count);
+  if (charge_ && received_.size() <= kFewBytes) {
+    received_.shrink();
+    charge_.reset();
+  }
   if (peer_ != nullptr && peer_->server != nullptr) peer_->server->note_read(count);
   if (shortened) changed.wake(POLLIN);  // An edge-triggered reader may take a short read for the end.
   if (was_full && peer_ != nullptr) peer_->changed.wake(POLLOUT);  // An epoll looks at once.

@@ -95,8 +95,11 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   void shorten_next_read() {
     if (peer_ != nullptr && peer_->received_.empty()) peer_->reads_one_ = true;
   }
-  // For the first bytes of a connection. The other end gets them all at once, however many, and with no copy.
-  void send_whole(ByteQueue bytes);
+  bool peer_has_read_all() const { return peer_ != nullptr && peer_->received_.empty(); }
+  // Only while that is so. The other end gets the bytes all at once, however many, and with no copy. It keeps
+  // their buffer and the `charge` until it closes, or has no more than kFewBytes left to read.
+  void send_whole(ByteQueue bytes, std::shared_ptr<void> charge);
+  static constexpr size_t kFewBytes = 1024;
   void wake_writer() {
     if (peer_ != nullptr) peer_->changed.wake(POLLOUT);
   }
@@ -152,6 +155,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   std::deque<SocketPointer> waiting_;
   Socket* peer_ = nullptr;  // Null once it is closed.
   ByteQueue received_;
+  std::shared_ptr<void> charge_;  // See `send_whole`.
   uint64_t bytes_read_ = 0;
   std::list<Parcel> parcels_;
   bool met_parcel_ = false;  // That ends the current call.

@@ -6,8 +6,9 @@
 
 **Cause.** Such a body used to be cut off. It now stays whole in the socket, but the reply still frees the request's place.
 
-**Fix.** Still open, and not yet tried. The body should count until it is read.
+**Fix.** The kernel counts a body until the program has read it or closed its connection. It offers no further request while those bodies come to over a third of the free memory.
+A socket also kept the buffer of a body that had been read, for as long as the connection stayed open. It now gives that back.
 
-**Cost.** None yet.
+**Cost.** Such a service gets its requests only as fast as it reads. A running one needs a restart.
 
-**Test.** `test_a_service_that_answers_first_gets_to_read_every_confirmed_body`, which is expected to fail.
+**Test.** `test_a_service_that_answers_first_gets_to_read_every_confirmed_body`.

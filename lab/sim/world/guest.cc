@@ -232,6 +232,12 @@ void Guest::make_call(uint32_t order, CallOrder how) {
 void Guest::take_answer(const CallAnswer& answer) {
   const auto ticket = std::bit_cast<Ticket>(answer.ticket);
   VmAudit& audit = audit_.vm(vm_);
+  if (answer.piece.empty() || (answer.is_stored && !answer.is_last())) {
+    WantedPart part{.first = static_cast<uint32_t>(answer.offset + answer.piece.size())};
+    if (answer.is_stored || sim_.random.chance(0.3)) part.end = part.first + limits::kRequest;
+    epoch_.calls.push_back({.step = CallStep::wants, .ticket = answer.ticket, .serial = part.pack()});
+    if (answer.piece.empty()) return;
+  }
   if (answer.offset == 0) audit.calls_told[ticket.order] = http_guest::status_of(answer.piece.view());
   if (const std::string_view epoch = after("Epoch: ", answer.piece.view()); !epoch.empty()) {
     audit_.released(epoch, "promise 1: a response reached another VM");

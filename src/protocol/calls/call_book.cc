@@ -12,7 +12,7 @@ KEEL_VALUES(CallStage, CallStage::in_doubt, (0, open), (1, answered), (2, in_dou
 KEEL_VALUES(Effect, Effect::may_have_run, (0, may_have_run), (1, none), (2, ran));
 KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields), (4, origin), (5, follow_up));
 KEEL_FIELDS(CallSender, (1, generation), (2, host), (400, reported));
-KEEL_FIELDS(Caller, (1, ticket), (2, replaces));
+KEEL_FIELDS(Caller, (1, ticket), (2, replaces), (460, asks));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
             (7, key_header), (8, key_lifetime), (9, senders), (10, first_allowed), (11, maybe_sent),
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),

@@ -25,6 +25,7 @@ struct CallSender {
 struct Caller {
   uint64_t ticket = 0;
   uint64_t replaces = 0;  // As in CallAnswer.
+  bool asks = false;      // For a large response: see kLargestUnasked.
 };
 
 struct Call {

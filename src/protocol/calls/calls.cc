@@ -103,6 +103,7 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
 
 void Calls::hear(GuestCall news) {
   if (news.step == CallStep::made) return made(std::move(news));
+  if (news.step == CallStep::wants) return hear_wish(news.ticket, WantedPart::unpack(news.serial));
   const Call* known = book_.with_ticket(news.ticket);
   if (known == nullptr || known->ticket != news.ticket) return;
   Call call = *known;
@@ -134,7 +135,7 @@ void Calls::made(GuestCall news) {
   Call call{.outlet = name,
             .has_effect = !request->only_reads(),
             .callee = is_https ? "" : context_.ports.outlets.callee_of(name),
-            .callers = {{news.ticket}},
+            .callers = {{.ticket = news.ticket, .asks = news.asks}},
             .ticket = news.ticket};
   // Each such call would hold one of its places for requests while it waited for another.
   if (call.callee == record_.name)
@@ -245,14 +246,16 @@ void Calls::end_unsent(Call call, CallError error, std::string_view why) {
 }
 
 // An empty response has no pieces.
-void Calls::deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response) const {
+void Calls::deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response) {
   const SwapVerdict verdict = call.has_effect ? verdict_of(status) : SwapVerdict::open;
-  for (CallAnswer& piece : in_pieces(
-           {.ticket = caller.ticket, .verdict = verdict, .replaces = caller.replaces, .piece = response}))
-    hooks_.deliver(std::move(piece));
+  const CallAnswer whole{
+      .ticket = caller.ticket, .verdict = verdict, .replaces = caller.replaces, .piece = response};
+  if (caller.asks && response.size() > kLargestUnasked) return offer(whole);
+  for (CallAnswer& piece : in_pieces(whole)) hooks_.deliver(std::move(piece));
 }
 
 void Calls::taken(const CallAnswer& answer) {
+  note_piece_taken(answer);
   const Call* known = answer.is_last() ? book_.with_ticket(answer.ticket) : nullptr;
   if (known == nullptr) return;
   Call call = *known;
@@ -286,7 +289,7 @@ void Calls::store_answer(Call call) {
     call.print.follow_up = digest_after_redirect(
         call.outlet, parse_call(book_.request(call.id)).value_or(CallRequest{}), answer.response.view());
   }
-  const bool is_wanted = call.key_is_programs || !call.callers.empty();
+  const bool is_wanted = (call.key_is_programs || !call.callers.empty()) && call.paged_bytes == 0;
   file_answered(std::move(call), std::string(is_wanted ? answer.response.view() : ""));
 }
 
@@ -299,6 +302,7 @@ void Calls::drop_read(const Call& call) {
 
 void Calls::program_ended() {
   awaiting_pages_.clear();
+  offers_.clear();
   polls_ = {};
   std::vector<Call> refusals;
   std::vector<CallId> its_own;

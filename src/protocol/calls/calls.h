@@ -75,6 +75,7 @@ class Calls {
   bool on(const CallReport& report);
 
   // calls_to_vms.cc
+  std::map<std::string, size_t> awaited_at_vms() const;  // How many calls the program awaits, by callee.
   // Those whose replies a callee may drop, once all that is recorded by now has been committed.
   std::vector<uint64_t> ended_among(std::vector<uint64_t> numbers) const;
 
@@ -129,6 +130,21 @@ class Calls {
     std::optional<CallId> trial;
   };
 
+  // A large response, until the kernel has taken its last piece.
+  struct Offer {
+    CallAnswer whole;
+    std::optional<WantedPart> wish;  // That waits until the response is stored.
+    size_t untaken_bytes = 0;
+  };
+
+  // calls_offers.cc
+  void offer(const CallAnswer& whole);
+  void hear_wish(uint64_t ticket, WantedPart part);
+  void grant(Offer& offer, WantedPart part);
+  void note_piece_taken(const CallAnswer& piece);
+  void store_offered();
+  bool store_response(CallId id);
+
   // calls.cc
   const CallTerms& terms_of(const std::string& outlet) const;
   void made(GuestCall news);
@@ -139,7 +155,7 @@ class Calls {
   void refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why);
   void turn_callers_away(Call call, CallError error, std::string_view why);
   void end_unsent(Call call, CallError error, std::string_view why);
-  void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response) const;
+  void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response);
   void store_answer(Call call);
   void drop_read(const Call& call);
   void owe_refusal(Call refusal);
@@ -228,6 +244,10 @@ class Calls {
   std::vector<CallId> uncut_;
   std::set<CallId> unchecked_;  // The pages have yet to show that their keys are free.
   std::deque<std::pair<CallId, Caller>> awaiting_pages_;  // For their responses.
+  std::map<uint64_t, Offer> offers_;                      // By ticket.
+  std::deque<uint64_t> to_store_;                         // Tickets of those.
+  size_t storing_ = 0;                                    // Bytes of those that are stored and not committed.
+  size_t storing_uncut_ = 0;
   std::map<std::string, Route> routes_;
   // How attempts ended, until a checkpoint that says so is committed. Those of the next one are last.
   std::deque<CallReport> uncommitted_;

@@ -109,7 +109,7 @@ void Calls::join(Call first, const GuestCall& repeat) {
   }
 
   const bool has_answer = is_stored || open_.at(id).state == Open::State::answered;
-  Caller caller{repeat.ticket, first.ticket};
+  Caller caller{repeat.ticket, first.ticket, repeat.asks};
   std::optional<Caller> gone;
   // Or a program that goes on retrying one stuck call would use up its room for all the others.
   if (first.unattended && !has_answer && !first.callers.empty()) {
@@ -139,6 +139,7 @@ void Calls::deliver_stored(const Call& call, const Caller& caller) {
 void Calls::read_pages() {
   if (handed_over_ || journal_.state().import.open) return;
   cache_.attempt([this] { pages_->keep_up(book_); });
+  store_offered();
   for (; !awaiting_pages_.empty(); awaiting_pages_.pop_front()) {
     const Call& call = *book_.find(awaiting_pages_.front().first);
     Bytes response;

@@ -99,9 +99,11 @@ void Calls::close(CallId id) {
 }
 
 std::function<void()> Calls::release() {
-  if (uncut_.empty() && ended_uncut_.empty() && uncommitted_uncut_ == 0) return nullptr;
+  if (uncut_.empty() && ended_uncut_.empty() && uncommitted_uncut_ == 0 && storing_uncut_ == 0)
+    return nullptr;
   return [this, cut = std::exchange(uncut_, {}), ended = std::exchange(ended_uncut_, {}),
-          reports = std::exchange(uncommitted_uncut_, 0)] {
+          reports = std::exchange(uncommitted_uncut_, 0), stored = std::exchange(storing_uncut_, 0)] {
+    storing_ -= stored;
     uncommitted_.erase(uncommitted_.begin(), uncommitted_.begin() + static_cast<ptrdiff_t>(reports));
     for (const auto& [lane, id] : ended) lanes_.remove(lane, id);
     for (const CallId id : cut) {

@@ -163,6 +163,16 @@ void Calls::end_with(const Call& call, CallError error, std::string_view what_ca
   end_unsent(std::move(unsent), error, why);
 }
 
+std::map<std::string, size_t> Calls::awaited_at_vms() const {
+  std::map<std::string, size_t> counts;
+  for (const auto& [id, open] : open_) {
+    const Call& call = *book_.find(id);
+    if (call.is_to_vm() && !call.callers.empty() && open.state != Open::State::answered)
+      ++counts[call.callee];
+  }
+  return counts;
+}
+
 // A deposed holder knows nothing of its successor's calls.
 std::vector<uint64_t> Calls::ended_among(std::vector<uint64_t> numbers) const {
   std::erase_if(numbers, [this](uint64_t number) {

@@ -27,6 +27,8 @@ enum Kind : uint32_t {
   // Admission.
   kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.
   kConcurrency = 220,
+  kBodySize = 460,  // By the ticket of a request that the guest has taken.
+  kGuarded = 461,
 
   // Copies.
   kAncestor = 10,  // One for each, by id.

@@ -104,11 +104,13 @@ void Inbox::tick(Time now) {
 void Inbox::recall_open() {
   waiting_clients_.recall(now_);
   for (const auto& [ticket, taken] : journal_.state().open) {
-    open_[taken.key] = {taken.digest, "", true, {}, ticket, {}, now_};
+    const size_t size = inbox_notes::body_size(journal_.state(), ticket);
+    open_[taken.key] = {taken.digest, "", true, {}, ticket, size, now_};
     ownerless_.push_back(taken.key);
     ++loads_[""].open;
-    ++loads_[""].unsized;
+    loads_[""].given_bytes += size;
   }
+  inbox_notes::sweep_body_sizes(journal_);
   attempt([this] { recall_owners(); });
 }
 
@@ -121,7 +123,7 @@ void Inbox::recall_owners() {
     unload(request->second);
     Load& load = loads_[request->second.owner = client->owner];
     ++load.open;
-    ++load.unsized;
+    load.given_bytes += request->second.size;
     return true;
   });
 }
@@ -369,15 +371,25 @@ std::optional<GuestRequest> Inbox::give_from_vm(const std::function<bool(const D
   return std::nullopt;
 }
 
+std::vector<const GuestRequest*> Inbox::latest_from_vms() const {
+  std::vector<const GuestRequest*> latest;
+  for (const auto& [owner, line] : waiting_) {
+    if (senders::is_vm(owner)) latest.push_back(&line.rbegin()->second);
+  }
+  std::ranges::sort(latest, std::greater(), &GuestRequest::ticket);
+  return latest;
+}
+
 std::optional<Demand> Inbox::next_demand() const {
   return waiting_.empty() ? std::nullopt : std::optional(demand_with(next_in_line()));
 }
 
 Demand Inbox::demand_with(const GuestRequest& request) const {
   const size_t size = request.body.size();
-  Demand demand{.waited = now_ - open_.at(queued_.at(request.ticket)).since};
+  const uint64_t oldest = waiting_.at(request.owner).begin()->first;
+  Demand demand{.waited = now_ - open_.at(queued_.at(oldest)).since, .size = size};
   for (const auto& [owner, load] : loads_) {
-    Demand::Part part{load.given(), load.given_bytes + load.unsized * size};
+    Demand::Part part{load.given(), load.given_bytes};
     if (owner == request.owner) {
       demand.own = part = {part.requests + 1, part.bytes + size};
     } else if (part.requests > demand.largest.requests) {
@@ -427,6 +439,8 @@ Result<> Inbox::check_room(const Submission& submission) const {
   const auto found = loads_.find(submission.owner);
   const Load own = found == loads_.end() ? Load{} : found->second;
   const auto fits = [&](size_t all, size_t Load::*part, size_t more, size_t limit) {
+    // All that fills the inbox may be waiting for this call.
+    if (senders::is_vm(submission.owner) && own.queued_bytes == 0) return all + more < 2 * limit;
     const size_t reserve = limit / kReserve;
     if (own.*part + more > reserve) return all + more <= (shared_ ? limit - reserve : limit);
     if (all + more <= limit) return true;
@@ -479,14 +493,14 @@ RequestKey Inbox::unqueue(uint64_t ticket) {
   RequestKey key = std::move(queued_.extract(ticket).mapped());
   const Open& open = open_.at(key);
   stop_waiting(open.owner, ticket);
-  queued_bytes_ -= *open.size;
-  loads_.at(open.owner).queued_bytes -= *open.size;
+  queued_bytes_ -= open.size;
+  loads_.at(open.owner).queued_bytes -= open.size;
   return key;
 }
 
 void Inbox::unload(const Open& request) {
   const auto load = loads_.find(request.owner);
-  request.size ? load->second.given_bytes -= *request.size : --load->second.unsized;
+  load->second.given_bytes -= request.size;
   if (--load->second.open == 0) loads_.erase(load);
 }
 
@@ -513,6 +527,7 @@ void Inbox::take(uint64_t ticket) {
   const RequestKey key = unqueue(ticket);
   Open& open = open_.at(key);
   open.taken = true;
+  inbox_notes::set_body_size(journal_, ticket, open.size);
   if (senders::is_vm(key.client)) {
     // A later holder may get the reply before it hears from the caller, and must know to keep it.
     waiting_clients_.record_lists();
@@ -529,6 +544,7 @@ void Inbox::take(uint64_t ticket) {
 void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
   auto closed = open_.extract(journal_.state().open.at(ticket).key);
   unload(closed.mapped());
+  inbox_notes::set_body_size(journal_, ticket, 0);
   waiting_clients_.record_lists();
   const RequestKey& key = closed.key();
   const uint64_t digest = closed.mapped().digest;

@@ -20,7 +20,8 @@ struct Demand {
   Part all;
   Part own;           // Of that request's owner.
   Part largest;       // Of the other owner that has the most requests.
-  Duration waited{};  // By that request.
+  Duration waited{};  // By its owner's oldest that is waiting.
+  uint64_t size = 0;  // Of its body.
 };
 
 // A request is waiting (the inbox holds it), given (a machine has it), taken (the journal has it) and then
@@ -59,6 +60,12 @@ class Inbox {
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
   std::optional<GuestRequest> give_from_vm(const std::function<bool(const Demand&)>& fits);
+  // The latest waiting request of each calling VM, the latest of all first.
+  std::vector<const GuestRequest*> latest_from_vms() const;
+  Demand demand_with(const GuestRequest& waiting) const;
+  GuestRequest give_ahead(const GuestRequest& waiting) {
+    return *stop_waiting(waiting.owner, waiting.ticket);
+  }
   std::optional<Demand> next_demand() const;  // Nothing if no request is waiting.
   void imported();                            // An import has given the journal its whole state.
   void taken(const GuestRequest& request);
@@ -112,7 +119,7 @@ class Inbox {
     bool taken = false;
     std::vector<Waiter> waiters;
     uint64_t ticket = 0;
-    std::optional<size_t> size;  // Of its body, unless an earlier holder admitted it.
+    size_t size = 0;  // Of its body. See inbox_notes::body_size for one that an earlier holder admitted.
     Time since;
   };
 
@@ -121,7 +128,6 @@ class Inbox {
     size_t queued_bytes = 0;  // Of those not yet taken.
     size_t waiting = 0;
     size_t given_bytes = 0;  // Of all but those waiting.
-    size_t unsized = 0;
 
     size_t given() const { return open - waiting; }
   };
@@ -145,7 +151,6 @@ class Inbox {
                                              const std::string& owner) const;
   std::optional<Result<std::string>> verdict(const Idempotency& idempotency) const;
   Result<> check_room(const Submission& submission) const;
-  Demand demand_with(const GuestRequest& request) const;
   const GuestRequest& next_in_line() const;
   std::optional<GuestRequest> stop_waiting(const std::string& owner, uint64_t ticket);
   RequestKey unqueue(uint64_t ticket);

@@ -14,6 +14,9 @@ struct TagNote {
 struct EndedNote {
   std::vector<uint64_t> tickets;
 };
+struct SizeNote {
+  uint64_t size = 0;
+};
 struct ReassignedNote {
   bool reassigned = false;
 };
@@ -33,6 +36,7 @@ KEEL_FIELDS(ReusedNote, (1, reused));
 KEEL_FIELDS(CalledNote, (1, called));
 KEEL_FIELDS(FloorNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
+KEEL_FIELDS(SizeNote, (1, size));
 KEEL_FIELDS(EndedNote, (1, tickets));
 KEEL_FIELDS(ReassignedNote, (1, reassigned));
 
@@ -41,6 +45,7 @@ namespace {
 
 constexpr int kTagsPerSweep = 3;  // More than each request adds, so that the sweep keeps up.
 constexpr size_t kMostEnded = 2 * limits::kOpenRequests;  // More than a guest can have open.
+constexpr size_t kSmallBody = 4 * KiB;
 
 void erase(Journal& journal, uint32_t kind, const std::string& key) {
   if (journal.state().extensions.contains({kind, key})) journal.record(device::Extension{kind, key});
@@ -89,6 +94,23 @@ void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets) {
   all.insert(all.end(), tickets.begin(), tickets.end());
   if (all.size() > kMostEnded) all.erase(all.begin(), all.end() - kMostEnded);
   journal.record(device::Extension{extension::kEnded, "", protobuf::encode(EndedNote{std::move(all)})});
+}
+
+size_t body_size(const DeviceState& state, uint64_t ticket) {
+  return read_note<SizeNote>(state, extension::kBodySize, std::to_string(ticket)).size;
+}
+
+void set_body_size(Journal& journal, uint64_t ticket, size_t size) {
+  if (size <= kSmallBody) return erase(journal, extension::kBodySize, std::to_string(ticket));
+  journal.record(as_note(extension::kBodySize, std::to_string(ticket), SizeNote{size}));
+}
+
+void sweep_body_sizes(Journal& journal) {
+  for (const std::string& ticket : note_keys(journal.state(), extension::kBodySize)) {
+    if (!journal.state().import.open &&
+        !journal.state().open.contains(std::strtoull(ticket.c_str(), nullptr, 10)))
+      erase(journal, extension::kBodySize, ticket);
+  }
 }
 
 std::vector<std::string> reassigned_names(const DeviceState& state) {

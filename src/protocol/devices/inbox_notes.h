@@ -17,6 +17,11 @@ void sweep_tags(Journal& journal, std::string& cursor, const std::function<bool(
 std::vector<uint64_t> ended_tickets(const DeviceState& state);
 void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets);
 
+// Of a request that the guest has open. A small one's is not kept, and counts as 0.
+size_t body_size(const DeviceState& state, uint64_t ticket);
+void set_body_size(Journal& journal, uint64_t ticket, size_t size);
+void sweep_body_sizes(Journal& journal);  // An older holder leaves those of the requests that it closes.
+
 // The names that have passed from one owner to another.
 std::vector<std::string> reassigned_names(const DeviceState& state);
 void set_reassigned(Journal& journal, const std::string& name, bool reassigned);

@@ -108,6 +108,7 @@ void Primary::tick() {
   move_clients_to_pages();
   calls_->tick(machine_ != nullptr);
   ask_calling_vms();
+  tick_admission();
   if (machine_ && debts_.verdicts() != shown_verdicts_) show_debts();
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});

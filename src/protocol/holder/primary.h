@@ -2,6 +2,7 @@
 // until that checkpoint is committed.
 #pragma once
 
+#include "protocol/calls/call_cycles.h"
 #include "protocol/calls/call_list.h"
 #include "protocol/devices/debts.h"
 #include "protocol/devices/inbox.h"
@@ -205,6 +206,8 @@ class Primary {
 
   // primary_admission.cc
   Places places() const;
+  void lend_place();
+  void tick_admission();
   std::string why_requests_wait() const;  // Empty unless one has waited for a place or for memory.
 
   // primary_programs.cc
@@ -248,6 +251,8 @@ class Primary {
   Streams streams_;
   std::unique_ptr<Calls> calls_;
   Lifetime questions_life_;  // Of those to calling VMs.
+  CallCycles cycles_{context_, local_.meta().name};
+  Time lent_at_ = context_.now();
   Pacer pacer_;
   std::deque<Held> held_;
   std::vector<std::function<void()>> awaiting_lease_;

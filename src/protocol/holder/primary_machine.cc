@@ -172,6 +172,7 @@ void Primary::give_requests() {
   }
   while (auto request = only_calls ? inbox_.give_from_vm(fits) : inbox_.give(fits))
     machine_->deliver(untaken_.emplace_back(std::move(*request)));
+  if (fits) lend_place();
 }
 
 void Primary::take_back_requests() {
@@ -261,7 +262,10 @@ void Primary::record_epoch(Epoch& epoch) {
     }
   }
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
-  for (GuestCall& call : epoch.calls) calls_->hear(std::move(call));
+  for (GuestCall& call : epoch.calls) {
+    call.asks = context_.level() >= kEighthLevel && !vitals_.old_kernel;
+    calls_->hear(std::move(call));
+  }
   for (GuestReply& reply : epoch.replies) {
     secrets_.note_quoted(journal_, reply.body);
     if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));

@@ -15,6 +15,24 @@ enum class CallStep : uint8_t {
   unattended,  // Its caller has closed the connection, or has left the response unread and gone to sleep.
   attended,    // It has read the response after all.
   consumed,    // As in owed.h.
+  wants,       // A part of a response that it has been offered.
+};
+
+// From the eighth level, a kernel of version 4 gets a larger response only as it asks for it. The first
+// CallAnswer is then an offer, which has no piece.
+inline constexpr size_t kLargestUnasked = 8 * KiB;
+
+// A part has at least one byte. So one that begins at kEnd is the last byte, which ends the call.
+struct WantedPart {
+  static constexpr uint32_t kEnd = UINT32_MAX;
+
+  uint32_t first = 0;
+  uint32_t end = kEnd;
+
+  uint64_t pack() const { return uint64_t{first} << 32 | end; }
+  static WantedPart unpack(uint64_t both) {
+    return {static_cast<uint32_t>(both >> 32), static_cast<uint32_t>(both)};
+  }
 };
 
 struct GuestCall {
@@ -22,11 +40,13 @@ struct GuestCall {
   uint64_t ticket = 0;  // Rises from 1 in one program's life.
   // The rest are for `made`.
   uint32_t outlet = 0;  // Its place in the program's list.
-  uint64_t serial = 0;  // Of the outcome that is owed, or 0.
+  uint64_t serial = 0;  // Of the outcome that is owed, or 0. For `wants`, a packed WantedPart.
   std::string request;  // "METHOD TARGET", each "NAME:VALUE" and an empty line, ended by \n. Then the body.
+  bool asks = false;    // The holder sets it, if the kernel is to be offered a large response.
 };
 
-// A piece of the response for a ticket. After a failover it starts again, and may be another response.
+// A piece of the response for a ticket. After a failover it starts again, and may be another response
+// unless it is stored.
 struct CallAnswer {
   uint64_t ticket = 0;
   SwapVerdict verdict = SwapVerdict::open;  // With `open`, the program is not owed this response.
@@ -34,17 +54,20 @@ struct CallAnswer {
   uint32_t offset = 0;
   uint32_t total = 0;
   Bytes piece;
+  bool is_stored = false;  // Any checkpoint whose guest has this piece also has the whole response.
 
   bool is_last() const { return offset + piece.size() == total; }
 };
 
 // `whole` has the response as its piece.
-inline std::vector<CallAnswer> in_pieces(const CallAnswer& whole) {
+inline std::vector<CallAnswer> in_pieces(const CallAnswer& whole, WantedPart part = {}) {
   std::vector<CallAnswer> pieces;
   const auto total = static_cast<uint32_t>(whole.piece.size());
-  for (uint32_t offset = 0; offset < total; offset += limits::kRequest) {
+  const uint32_t end = std::min(part.end, total);
+  for (uint32_t offset = std::min(part.first, total - 1); offset < end; offset += limits::kRequest) {
     pieces.push_back({whole.ticket, whole.verdict, whole.replaces, offset, total,
-                      whole.piece.slice(offset, limits::kRequest)});
+                      whole.piece.slice(offset, std::min<size_t>(end - offset, limits::kRequest)),
+                      whole.is_stored});
   }
   return pieces;
 }

@@ -18,6 +18,10 @@ constexpr uint64_t kOwnersShare = 8;  // Each certificate is sure of an eighth o
 // What the hungriest example takes for a request, which its collector may need again.
 constexpr uint64_t kRequestBytes = 128 * KiB;
 constexpr uint64_t kBodyCopies = 16;  // A body is buffered, copied and parsed.
+constexpr Duration kStandstill = 1s;
+// As in 0.4.0.
+constexpr uint64_t kGuardedMemory = 8 * MiB;
+constexpr Duration kGuardedWait = 30s;
 
 }  // namespace
 
@@ -32,6 +36,12 @@ uint32_t declared_concurrency(const DeviceState& state) {
 device::Extension concurrency_event(uint32_t concurrency) {
   return {extension::kConcurrency, "",
           concurrency == 0 ? "" : protobuf::encode(StoredConcurrency{concurrency})};
+}
+
+bool is_guarded(const DeviceState& state) { return state.extensions.contains({extension::kGuarded, ""}); }
+
+device::Extension guard_event(bool guarded) {
+  return {extension::kGuarded, "", guarded ? protobuf::encode(std::vector<uint32_t>{1}) : ""};
 }
 
 uint64_t Places::count() const {
@@ -61,7 +71,30 @@ bool Places::has_memory(const Demand& demand) const {
   };
   const bool is_small_owner = cost(demand.own) * kOwnersShare < cost(demand.largest);
   return demand.all.requests == 1 ||
-         cost(demand.all) - (is_small_owner ? cost(demand.largest) / 2 : 0) <= free_bytes;
+         (cost(demand.all) - (is_small_owner ? cost(demand.largest) / 2 : 0) <= free_bytes &&
+          passes_guard(demand));
+}
+
+// A request that has reached a swap has taken its memory, and so have those that keep another waiting for
+// long.
+bool Places::passes_guard(const Demand& demand) const {
+  const uint64_t all = demand.all.requests;
+  if (!guarded || declared != 0 || all <= kFewestByDefault) return true;
+  const uint64_t unseen = demand.waited >= kGuardedWait ? untaken + 1 : all - std::min(all - 1, open_swaps);
+  return (unseen + 1) * kGuardedMemory <= free_bytes;
+}
+
+// Loans go one at a time, so that the free memory shows what the last one took. Several requests may wait for
+// one call, as behind a lock, and so may those that got its place. Hence a further loan after a standstill.
+bool Places::lend(const Demand& demand, uint64_t calls, Duration since_last_loan) const {
+  if (calls == 0 || untaken > 0) return false;
+  const uint64_t open = demand.all.requests - 1;
+  const bool has_lender = has_memory(demand) ? held(demand) <= count() + calls : open <= calls;
+  if (!has_lender && std::min(demand.waited, since_last_loan) < kStandstill) return false;
+  // Requests take no more on average than all that is in use. A caller's only one is spared that, as above.
+  const uint64_t each =
+      demand.own.requests == 1 ? 0 : (memory_bytes - std::min(memory_bytes, free_bytes)) / open;
+  return each + kRequestBytes + 2 * demand.size <= free_bytes;
 }
 
 }  // namespace keel

@@ -11,6 +11,11 @@ namespace keel {
 uint32_t declared_concurrency(const DeviceState& state);
 device::Extension concurrency_event(uint32_t concurrency);
 
+// Hosts of 0.4.0 gave a service more than 8 requests only while it had much memory free, and it may live by
+// that. So one that comes from them keeps that guard, until an operator sets its number.
+bool is_guarded(const DeviceState& state);
+device::Extension guard_event(bool guarded);
+
 // A service as it is at one moment.
 struct Places {
   uint32_t declared = 0;
@@ -18,13 +23,20 @@ struct Places {
   uint64_t free_bytes = 0;
   // Open swaps at outlets that are held up, if the program has another that is not.
   uint64_t at_dead_outlets = 0;
+  bool guarded = false;
+  uint64_t open_swaps = 0;
+  uint64_t untaken = 0;  // Requests that it has been given.
 
   uint64_t count() const;
   bool has_place(const Demand& demand) const;
   bool has_memory(const Demand& demand) const;
   bool admit(const Demand& demand) const { return has_place(demand) && has_memory(demand); }
+  // For a request of a VM to which `calls` of this one's lead, directly or through others. The requests that
+  // made those may be waiting for it, so they lend it their places.
+  bool lend(const Demand& demand, uint64_t calls, Duration since_last_loan) const;
 
  private:
+  bool passes_guard(const Demand& demand) const;
   uint64_t held(const Demand& demand) const;
 };
 

@@ -47,6 +47,36 @@ TEST(PlacesTest, RequestsAtADeadOutletGiveUpTheirPlacesWhileMemoryLasts) {
   EXPECT_EQ(given({0, 64 * MiB, 7 * MiB, 40}), 16);
 }
 
+TEST(PlacesTest, AGuardedServiceGetsMoreThanEightOnlyWhileMuchIsFree) {
+  Places places{.memory_bytes = 64 * MiB, .free_bytes = 50 * MiB, .guarded = true};
+  EXPECT_EQ(given(places), 8);
+  EXPECT_TRUE(places.admit({.all = {9}, .own = {9}, .waited = 30s}));
+  places.open_swaps = 8;
+  EXPECT_EQ(given(places), 13);
+  places.free_bytes = 15 * MiB;
+  EXPECT_EQ(given(places), 8);
+  places.declared = 16;
+  EXPECT_EQ(given(places), 16);
+}
+
+TEST(PlacesTest, EachCallLendsOnePlaceAndAStandstillAnother) {
+  Places places{0, 64 * MiB, 50 * MiB};
+  const Demand nineteenth{.all = {19}, .own = {3}, .waited = 1s};
+  EXPECT_TRUE(places.lend(nineteenth, 3, 0s));
+  EXPECT_FALSE(places.lend(nineteenth, 2, 0s));
+  EXPECT_TRUE(places.lend(nineteenth, 2, 1s));
+  EXPECT_FALSE(places.lend(nineteenth, 0, 1s));
+  places.untaken = 1;
+  EXPECT_FALSE(places.lend(nineteenth, 3, 1s));
+}
+
+TEST(PlacesTest, ALoanNeedsAsMuchMemoryAsTheOpenRequestsMayHaveTakenEach) {
+  const Places places{2, 64 * MiB, 20 * MiB};
+  EXPECT_FALSE(places.lend({.all = {3}, .own = {2}}, 2, 0s));
+  EXPECT_TRUE(places.lend({.all = {3}, .own = {1}}, 2, 0s));
+  EXPECT_TRUE(places.lend({.all = {4}, .own = {2}}, 3, 0s));
+}
+
 TEST(PlacesTest, TheNumberIsStoredWithTheVm) {
   DeviceState state;
   state.apply(concurrency_event(300));

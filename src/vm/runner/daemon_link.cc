@@ -84,10 +84,11 @@ void DaemonLink::send_swap(uint32_t outlet, std::string_view key, std::optional<
   ++uncut_.swaps;
 }
 
-// Only a new call hastens the epoch's end.
+// Only what the guest will wait for hastens the epoch's end.
 void DaemonLink::send_call(const CallFrame& frame, std::string_view head, std::string_view body) {
   const size_t size = send(FrameKind::call, {bytes_of(frame), head, body});
-  if (frame.step == static_cast<uint32_t>(CallStep::made)) uncut_.output_bytes += size;
+  const auto step = static_cast<CallStep>(frame.step);
+  if (step == CallStep::made || step == CallStep::wants) uncut_.output_bytes += size;
 }
 
 void DaemonLink::send_reply(uint64_t ticket, std::string_view body) {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "kernel/services/http/large_response.h"
 #include "kernel/services/http/owed.h"
 #include "protocol/program/outlets.h"
 #include "vm/call_frames.h"
@@ -60,16 +61,22 @@ void CallDesk::on_answer(const keel_event& event) {
   std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
   const auto entry = open_.find(header.ticket);
   if (entry == open_.end()) return;
-  auto& [swap, bytes, response] = entry->second;
-  response.resize(header.offset);
-  response.reserve(header.total);
-  response.append(event.data, event.size);
-  if (response.size() < header.total) return;
+  auto& [swap, bytes] = entry->second;
+  if (header.total <= kLargestUnasked) {
+    swap->response.assign(event.data, event.size);
+    swap->large.reset();
+  } else {
+    if (!swap->large) {
+      swap->large = std::make_shared<LargeResponse>(header.ticket);
+      if (swap.use_count() == 1) swap->large->give_up();  // Its connection has gone already.
+    }
+    swap->large->on_answer(header, {event.data, event.size});
+    if (!swap->large->has_all_come()) return swap->decided.wake();
+  }
 
   const auto verdict = static_cast<SwapVerdict>(header.verdict);
   owed::withdraw({outlet_, verdict == SwapVerdict::open ? header.ticket : header.replaces});
   owed::note_decided({outlet_, header.ticket}, verdict, has_spare_memory());
-  swap->response = std::move(response);
   swap->decided.wake();
   const bool lacked_bytes = std::exchange(open_bytes_, open_bytes_ - bytes) >= most_open_bytes_;
   open_.erase(entry);

@@ -24,7 +24,6 @@ class CallDesk {
   struct Open {
     SwapPointer swap;
     size_t bytes = 0;
-    std::string response;  // So far.
   };
 
   const unsigned outlet_;

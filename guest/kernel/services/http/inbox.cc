@@ -11,6 +11,7 @@
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/owed.h"
+#include "kernel/services/http/unread_bytes.h"
 #include "kernel/threads.h"
 #include "protocol/limits.h"
 
@@ -53,6 +54,7 @@ size_t most_descriptors = kMostDescriptors;  // The limit of the process that la
 std::optional<Reaction> on_change;
 std::optional<Request> taken;  // And not yet accepted, for want of memory.
 std::string no_memory_reply;
+UnreadBytes unread_requests;  // The host counts a request only until its response.
 
 void reply(uint64_t ticket, std::string_view text) {
   if (keel_reply(ticket, text.data(), text.size()) != -EMSGSIZE) return;
@@ -141,7 +143,9 @@ bool on_accept() try {
   added->connection.emplace(socket, KEEL_MAX_LARGE_REPLY, request.text.view().starts_with("HEAD "),
                             [added] { advance(added); });
   // The program may answer first, and read the rest when nothing here is left to feed it.
-  socket->send_whole(std::move(request.text));
+  const size_t size = request.text.size();
+  UnreadBytes::Charge charge = size > Socket::kFewBytes ? unread_requests.add(size) : nullptr;
+  socket->send_whole(std::move(request.text), std::move(charge));
   running.splice(running.end(), fresh);
   taken.reset();
   return true;
@@ -153,6 +157,7 @@ bool on_accept() try {
 void make_offer() {
   const std::optional<Address> address = find_listener(port);
   if (!address || running.size() * kDescriptorsEach >= most_descriptors) return;
+  if (!unread_requests.empty() && !unread_requests.has_room_for(0)) return on_change->later();
   const auto socket = std::make_shared<Socket>(address->family, 0);
   if (socket->connect(*address) != 0) return;
   socket->on_accept = on_accept;

@@ -13,6 +13,7 @@
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/inherited.h"
+#include "kernel/services/http/large_response.h"
 #include "kernel/services/http/owed.h"
 #include "kernel/services/http/swap_book.h"
 #include "protocol/program/outlets.h"
@@ -57,6 +58,12 @@ struct Answer {
     if (call && std::exchange(unattended, now) != now) owed::note_attention(*call, !now);
   }
 
+  bool is_ready() const { return swap->large ? swap->large->has_part() : !swap->response.empty(); }
+
+  std::string_view connection_line() const {
+    return closes ? "Connection: close\r\n" : names_connection ? "Connection: keep-alive\r\n" : "";
+  }
+
   // Gives how many bytes it has added.
   size_t add_to(ByteQueue& queue) const {
     const size_t before = queue.size();
@@ -66,9 +73,7 @@ struct Answer {
 
   std::string text() const {
     std::string response = swap->response;
-    if (closes || names_connection)
-      response.insert(response.find('\n') + 1,
-                      closes ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
+    response.insert(response.find('\n') + 1, connection_line());
     constexpr std::string_view kEndOfHead = "\r\n\r\n";
     if (head_only) response.resize(response.find(kEndOfHead) + kEndOfHead.size());
     return response;
@@ -84,6 +89,7 @@ class Client final : public SocketServer {
     room_.on_change = [this](uint32_t) { socket_->wake_writer(); };
     // The response would have woken a thread that was waiting for it.
     asleep_.on_change = [this](uint32_t) {
+      if (large_ && socket_->peer_has_read_all()) return;  // It waits for the next part.
       for (Answer& answer : unread_) answer.set_unattended(true);
     };
   }
@@ -106,6 +112,7 @@ class Client final : public SocketServer {
 
   void note_read(size_t count) override {
     bytes_read_ += count;
+    if (large_ && socket_->peer_has_read_all()) reaction_.soon();
     for (; !unread_.empty() && unread_.front().end <= bytes_read_; unread_.pop_front()) {
       unread_.front().set_unattended(false);
       last_read_ = unread_.front().gives;
@@ -124,6 +131,10 @@ class Client final : public SocketServer {
           if (answer.gives) owed::note_closed_before(*answer.gives, now() - answer.asked_at);
         }
       }
+      if (large_) large_->give_up();
+      for (const Answer& answer : unanswered_) {
+        if (answer.swap->large) answer.swap->large->give_up();
+      }
       return false;
     }
     if (!closing_ && socket_->peer_has_finished()) {
@@ -133,18 +144,18 @@ class Client final : public SocketServer {
     full_ |= !has_room();
     for (decision_.reset(); send() && !unanswered_.empty();) {
       Answer& next = unanswered_.front();
-      if (next.swap->response.empty()) {
+      if (!next.is_ready()) {
         decision_.emplace(next.swap->decided, [this] { reaction_.soon(); });
         break;
       }
-      next.end = bytes_queued_ += next.add_to(unsent_);
+      next.end = bytes_queued_ += next.swap->large ? begin_large(next) : next.add_to(unsent_);
       if (next.takes_two_reads) socket_->shorten_next_read();
       if (next.call && !asleep_.is_linked()) owed::all_blocked().add(asleep_);
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
     if (std::exchange(full_, false)) socket_->wake_writer();
-    if (closing_ && unanswered_.empty() && unsent_.empty() && !std::exchange(closed_, true))
+    if (closing_ && unanswered_.empty() && unsent_.empty() && !large_ && !std::exchange(closed_, true))
       socket_->shutdown(SHUT_WR);
     return true;
   }
@@ -240,6 +251,13 @@ class Client final : public SocketServer {
     reaction_.soon();
   }
 
+  size_t begin_large(const Answer& answer) {
+    next_part_.emplace(answer.swap->decided, [this] { reaction_.soon(); });
+    const size_t size = answer.swap->large->begin(answer.connection_line());
+    large_ = answer.swap->large;
+    return size;
+  }
+
   // True once nothing is left that could be sent.
   bool send() {
     while (!unsent_.empty()) {
@@ -247,7 +265,10 @@ class Client final : public SocketServer {
       if (count == -EAGAIN) return false;
       unsent_.drop(count < 0 ? unsent_.size() : count);
     }
-    return true;
+    if (!large_) return true;
+    if (!asleep_.is_linked()) owed::all_blocked().add(asleep_);
+    if (large_->send_to(*socket_)) large_.reset();
+    return !large_;
   }
 
   SocketPointer socket_;
@@ -264,6 +285,8 @@ class Client final : public SocketServer {
   std::list<Answer> unanswered_;
   std::optional<Reaction> decision_;  // Of the first of those.
   ByteQueue unsent_;
+  std::shared_ptr<LargeResponse> large_;  // What is left of it comes after those.
+  std::optional<Reaction> next_part_;
   std::list<Answer> unread_;
   std::optional<owed::Name> last_read_;
   int64_t last_read_asked_at_ = 0;

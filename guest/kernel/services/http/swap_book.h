@@ -16,13 +16,16 @@
 
 namespace keel::kernel {
 
+class LargeResponse;
+
 struct Swap {
   uint64_t number = 0;
   uint64_t hash = 0;
   uint64_t stream_number = 0;
   bool is_outcome = false;  // The response is not an error, and so the program is owed it.
   bool made = false;
-  std::string response;  // Empty until `decided` is woken.
+  std::string response;                  // Empty until `decided` is woken.
+  std::shared_ptr<LargeResponse> large;  // A call may have this instead.
   WaitQueue decided;
 };
 using SwapPointer = std::shared_ptr<Swap>;

@@ -1,9 +1,8 @@
-"""Known issues with an upgrade."""
+"""A service that 0.4.0 kept within its memory stays within it."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BUILD
-from open_bugs import open_bug
 from test_open_services import reply_to
 from test_services import program  # noqa: F401
 from upgrade.servers import HOSTS
@@ -12,7 +11,6 @@ from upgrade.test_rolling import PLACES, Operator, site  # noqa: F401
 CLIENTS = 32
 
 
-@open_bug("requests of 4 MiB end a service that 0.4.0 kept alive, before its concurrency is set", race=True)
 def test_a_service_with_dear_requests_outlives_an_upgrade(site, program):  # noqa: F811
     cluster = site.cluster
     site.keel("vm", "create", "shop", "--program", program, "--http", 8080, "--env", "LISTEN=:8080", *PLACES)

@@ -1,0 +1,46 @@
+// A request to /OUTLET/REST becomes a call of /REST at that outlet, with the same body. One to / is answered
+// at once. With ?lock, the request first takes the service's one lock. With ?pass, so does the next in the chain.
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+)
+
+var books sync.Mutex
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func carry(w http.ResponseWriter, r *http.Request) {
+	body := make([]byte, r.ContentLength)
+	must(io.ReadFull(r.Body, body))
+	if r.URL.Query().Has("lock") {
+		books.Lock()
+		defer books.Unlock()
+	}
+	if r.URL.Path == "/" {
+		fmt.Fprint(w, len(body), " delivered")
+		return
+	}
+	next := os.Getenv("KEEL_OUTLET_URL") + r.URL.Path
+	if r.URL.Query().Has("pass") {
+		next += "?lock"
+	}
+	response := must(http.Post(next, "text/plain", bytes.NewReader(body)))
+	defer response.Body.Close()
+	w.WriteHeader(response.StatusCode)
+	must(io.Copy(w, response.Body))
+}
+
+func main() {
+	panic(http.ListenAndServe(":8080", http.HandlerFunc(carry)))
+}
