@@ -49,19 +49,6 @@ def test_a_slow_bank_does_not_lift_a_services_concurrency(c, receiver, program):
     assert max(at_once) <= 4
 
 
-@open_bug("a few large replies to another name push out a reply that was never read", race=True)
-def test_an_unread_reply_outlasts_large_replies_to_another_name(c, exposed):  # noqa: F811
-    service = Service(c, exposed, "--memory", 128)
-    leave_open(service, "rent")
-    time.sleep(1.5)  # For the VM to hear that the client has left.
-    service.ask(path="/release?tag=rent")
-    for _ in range(30):
-        service.ask(path=f"/?size={MB}")
-    time.sleep(1)
-    repeat = reply_to(c, service.name, "rent/1", path="/?hold&tag=rent")
-    assert repeat and repeat.status == 200
-
-
 @open_bug("a host searches each reply once for each secret, on the thread that renews leases", race=True)
 def test_large_replies_of_a_vm_with_many_secrets_cause_no_failover(c, exposed, tmp_path):  # noqa: F811
     secrets = []

@@ -3,7 +3,6 @@
 import hashlib
 import itertools
 import json
-import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +10,6 @@ import pytest
 
 from harness import wait_for
 from https_receiver import reconfigure
-from open_bugs import open_bug
 from test_files import fail_over
 from test_gateway import program as callee_program  # noqa: F401
 from test_http_outlet_faults import freeze_primary
@@ -126,7 +124,6 @@ def test_each_call_runs_once_through_failovers_and_moves_of_both(c, pair):
     assert pair.callee.json(path="/total") == len(told) and pair.caller.calls() == []
 
 
-@open_bug("a caller that is stopped has 16 MiB of responses to fetch")
 def test_a_callee_serves_others_while_its_caller_is_stopped_with_much_to_fetch(c, pair):
     tags = [f"much{number}" for number in range(48)]
     c.keel("vm", "set", pair.callee.name, concurrency=64)
@@ -155,22 +152,20 @@ def test_a_call_waits_for_a_stopped_callee_and_is_in_doubt_if_it_crashes_the_pro
 
 
 @pytest.mark.parametrize("remedy", ["start", "delete", "forget"])
-def test_a_callee_waits_only_while_a_stopped_caller_has_all_its_room(c, pair, remedy):
+def test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it(c, pair, remedy):
     caller, callee = pair.caller.name, pair.callee.name
     for number in range(24):
         pair.call_and_leave("large", f"&size={MIB}&n={number}")
     wait_for(lambda: pair.runs() == {"large": 24}, "the calls to arrive")
     c.keel("vm", "stop", caller)
-    with ThreadPoolExecutor() as pool:
-        released = pool.submit(pair.callee.ask, path="/release?tag=large")
-        reason = c.wait_for_vm(callee, lambda vm: "to fetch replies" in vm["reason"])["reason"]
-        [client] = re.findall(r"vm:\S+", reason)
-        if remedy == "forget":
-            c.keel("vm", "abandon", callee, "--client", client)
-            c.keel("vm", "forget", callee, client)
-        else:
-            c.keel("vm", remedy, caller, *["--accept-loss"] * (remedy == "delete"))
-        released.result()
+    pair.callee.ask(path="/release?tag=large")
+    assert c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 0)["reason"] == ""
+    if remedy == "forget":
+        [client] = [each["name"] for each in c.keel("vm", "clients", callee)["clients"]
+                    if each["name"].startswith("vm:") and each["replies"] >= 24]
+        c.keel("vm", "forget", callee, client)
+    else:
+        c.keel("vm", remedy, caller, *["--accept-loss"] * (remedy == "delete"))
     if remedy == "start":
         pair.caller.await_answers()
         assert pair.caller.calls() == []

@@ -4,7 +4,7 @@ keel_library(keel_protocol
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/awaited.cc devices/waiting_clients.cc devices/clients.cc devices/inbox_tables.cc devices/key_table.cc
-          devices/caller_fence.cc devices/key_table_upkeep.cc
+          devices/awaited_pages.cc devices/caller_fence.cc devices/key_table_upkeep.cc
           devices/page_cache.cc devices/paged_clients.cc devices/paged_clients_upkeep.cc devices/table.cc
           holder/lobby.cc holder/primary_tables.cc
           devices/console.cc holder/primary_console.cc holder/primary_copies.cc
@@ -30,6 +30,7 @@ keel_library(keel_protocol
 
 keel_test(protocol_test
   SOURCES holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
+          devices/awaited_pages_test.cc
           devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
           records/place_test.cc holder/succession_test.cc

@@ -28,7 +28,8 @@ inline constexpr size_t kRememberedReplies = 8192;  // For each certificate's ho
 inline constexpr size_t kRememberedReplyBytes = 4 * MiB;
 inline constexpr size_t kReplyShares = 4;  // A VM remembers as much as this many owners may.
 // Beside those, of the replies that clients still await. Each counts as its size and the charge.
-inline constexpr size_t kAwaitedReplyBytes = 16 * MiB;
+inline constexpr size_t kAwaitedReplyBytes = 16 * MiB;    // In the journal.
+inline constexpr size_t kAwaitedPagedBytes = 2560 * MiB;  // In pages, from the eighth level.
 inline constexpr size_t kAwaitedReplyCharge = 1 * KiB;
 inline constexpr size_t kAwaitedNumbers = 256;  // In one sender's list.
 inline constexpr size_t kClients = 100'000;     // Beyond these, idle names are retired.

@@ -1,5 +1,7 @@
 # A reply that is awaited is kept
 
+This is the design of 0.5.0. From level 8 [the guest no longer waits](../../bugs/clients/unfetched-replies-held-the-guest.md).
+
 ## The problem
 A VM remembered its latest 16 MiB of replies, delivered or not. With 64 receipts of 1 MB in flight, a failover [ended 27 requests in `TooOld`](../../bugs/clients/large-replies-after-a-small-one-are-forgotten.md): some were paid, and some had never run.
 The Python client guessed the next reply's size from the last ones, with three timers and two thresholds, and a small reply before large ones defeated it.

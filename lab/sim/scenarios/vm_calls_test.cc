@@ -146,7 +146,7 @@ TEST_F(CallingVm, RepliesAreKeptForACallerThatIsAwayAndNoLonger) {
   wait(1s);
   for (Host* host : {&A, &B}) host->crash();
   world.bank.down = false;
-  wait(2min);
+  wait(11min);  // Any other sender is given up by then.
   flood_callee();
   lift(lost);
   world.heal();

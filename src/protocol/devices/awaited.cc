@@ -11,9 +11,19 @@ namespace keel {
 using AwaitedList = Awaited::List;
 KEEL_FIELDS(AwaitedList, (1, serial), (2, numbers));
 
+struct PagedReply {
+  uint64_t number = 0;
+  uint64_t digest = 0;
+  uint64_t position = 0;
+  uint64_t size = 0;
+};
+KEEL_FIELDS(PagedReply, (1, number), (2, digest), (3, position), (4, size));
+
 namespace {
 
-size_t charge_for(const Replies::Reply& reply) { return reply.size() + limits::kAwaitedReplyCharge; }
+size_t charge_for(const Awaited::Reply& reply) {
+  return (reply.place ? reply.place->size : reply.size()) + limits::kAwaitedReplyCharge;
+}
 
 std::vector<uint64_t> only_in_first(const std::vector<uint64_t>& first, const std::vector<uint64_t>& second) {
   std::vector<uint64_t> only;
@@ -44,6 +54,31 @@ void Awaited::apply(const std::string& key, const std::string& value, Replies* l
   if (known.numbers.empty()) sessions_.erase(session);
 }
 
+std::pair<std::string, std::string> Awaited::encode(const RequestKey& key, uint64_t digest, Place place) {
+  return {key.client, protobuf::encode(PagedReply{key.number, digest, place.position, place.size})};
+}
+
+void Awaited::apply_place(const std::string& key, const std::string& value) {
+  const auto paged = protobuf::decode<PagedReply>(Bytes(std::string(value)));
+  const auto entry = paged ? entries_.find({key, paged->number}) : entries_.end();
+  // An imported image may hold anything.
+  if (entry == entries_.end() || paged->size > limits::kWholeMessage ||
+      !paged_.emplace(paged->position, entry->first).second)
+    return;
+  std::optional<Reply>& reply = entry->second.reply;
+  if (reply) uncount(*reply);
+  reply = Reply{{paged->digest}, Place{paged->position, paged->size}};
+  bytes_ += charge_for(*reply);
+  paged_bytes_ += charge_for(*reply);
+}
+
+void Awaited::uncount(const Reply& reply) {
+  bytes_ -= charge_for(reply);
+  if (!reply.place) return;
+  paged_bytes_ -= charge_for(reply);
+  paged_.erase(reply.place->position);
+}
+
 void Awaited::each_released(const Session& session, const List& list, const Visit& visit) const {
   const auto known = sessions_.find(session);
   if (known == sessions_.end()) return;
@@ -56,8 +91,8 @@ void Awaited::each_released(const Session& session, const List& list, const Visi
 void Awaited::unlist(const RequestKey& key, Replies* latest) {
   const auto entry = entries_.find(key);
   if (--entry->second.sessions > 0) return;
-  if (std::optional<Replies::Reply>& reply = entry->second.reply) {
-    bytes_ -= charge_for(*reply);
+  if (std::optional<Reply>& reply = entry->second.reply) {
+    uncount(*reply);
     if (latest != nullptr) latest->add(key, std::move(*reply));
   }
   entries_.erase(entry);
@@ -66,11 +101,11 @@ void Awaited::unlist(const RequestKey& key, Replies* latest) {
 void Awaited::keep(const RequestKey& key, Replies::Reply reply) {
   Entry& entry = entries_.at(key);
   if (entry.reply) return;
-  bytes_ += charge_for(reply);
-  entry.reply = std::move(reply);
+  entry.reply = Reply{std::move(reply)};
+  bytes_ += charge_for(*entry.reply);
 }
 
-const Replies::Reply* Awaited::find(const RequestKey& key) const {
+const Awaited::Reply* Awaited::find(const RequestKey& key) const {
   const auto entry = entries_.find(key);
   return entry != entries_.end() && entry->second.reply ? &*entry->second.reply : nullptr;
 }
@@ -95,7 +130,7 @@ size_t Awaited::bytes_of(const Session& session) const {
   if (found == sessions_.end()) return 0;
   size_t bytes = 0;
   for (const uint64_t number : found->second.numbers) {
-    if (const Replies::Reply* reply = find({session.client, number})) bytes += charge_for(*reply);
+    if (const Reply* reply = find({session.client, number})) bytes += charge_for(*reply);
   }
   return bytes;
 }

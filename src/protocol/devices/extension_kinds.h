@@ -49,8 +49,9 @@ enum Kind : uint32_t {
   kPagedClients = 295,    // Once this is there, names and replies are in pages.
   kInheritedFloor = 296,  // One for each owner whose names have been retired.
   kKeyClock = 297,
-  kOpenKey = 298,       // By the ticket of a request that the guest has taken.
-  kQuotedSecret = 299,  // By the hash of a secret that a reply has had.
+  kOpenKey = 298,         // By the ticket of a request that the guest has taken.
+  kQuotedSecret = 299,    // By the hash of a secret that a reply has had.
+  kAwaitedInPages = 481,  // One for each such reply (awaited_pages.h).
 
   // Outlets.
   kTie = 150,

@@ -48,16 +48,18 @@ Result<std::string> as_answer(std::optional<std::string> reply) {
 
 // No ticket is ever used twice, so a guest's second reply to a request cannot answer a later one.
 Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit,
-             const std::function<Time()>& now, std::function<uint64_t()> random)
+             const std::function<Time()>& now, std::function<uint64_t()> random,
+             std::function<bool()> at_eighth_level)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
       tables_(std::make_unique<InboxTables>(
-          journal,
-          InboxTables::Sources{now, std::move(random), std::bind_front(&Inbox::names_in_use, this)})),
+          journal, InboxTables::Sources{now, std::move(random), std::bind_front(&Inbox::names_in_use, this),
+                                        after_commit_, std::move(at_eighth_level)})),
       waiting_clients_(journal, {std::bind_front(&Inbox::is_past, this),
-                                 [this](const RequestKey& key, const Replies::Reply& reply) {
-                                   file(key, reply.digest, reply.text);
-                                 }}),
+                                 [this](const RequestKey& key, const Awaited::Reply& reply) {
+                                   if (!reply.place) file(key, reply.digest, reply.text);
+                                 },
+                                 [this] { return tables_->pages_awaited_replies(); }}),
       last_ticket_(generation.value << kTicketBits),
       now_(now()) {
   recall_open();
@@ -76,7 +78,8 @@ Inbox::Wait Inbox::wait_of(const Submission& submission) const {
   const bool has_pages = tables_->pages().attempt([&] {
     if (submission.awaits) waiting_clients_.late_numbers(entry_of(submission), *submission.awaits);
     const RequestKey key = key_of(submission);
-    clients().reply_to(key);
+    clients().find(key.client);
+    reply_to(key);
     if (!submission.idempotency || knows(key)) return;
     KeyTable& keys = tables_->keys();
     if (const Idempotency* open = keys.find_open(submission.idempotency->key)) {
@@ -144,8 +147,9 @@ std::optional<Clients::Likeness> Inbox::find_answered(const RequestKey& key) con
 }
 
 std::optional<std::string> Inbox::reply_to(const RequestKey& key) const {
-  const Replies::Reply* awaited = journal_.state().awaited.find(key);
-  return awaited != nullptr ? awaited->text : clients().reply_to(key);
+  const Awaited::Reply* awaited = journal_.state().awaited.find(key);
+  if (awaited == nullptr) return clients().reply_to(key);
+  return awaited->place ? tables_->awaited().read(*awaited->place) : awaited->text;
 }
 
 bool Inbox::knows(const Submission& submission) const {
@@ -166,12 +170,27 @@ void Inbox::file(const RequestKey& key, uint64_t digest, const std::optional<std
     paged->file(key, {digest, inbox_notes::tag_of(journal_.state(), key)}, reply);
 }
 
+void Inbox::keep_reply(uint64_t ticket, const RequestKey& key, uint64_t digest,
+                       const std::optional<std::string>& reply) {
+  if (tables_->paged_clients() == nullptr) return journal_.record(device::Replied{ticket, reply});
+  if (journal_.state().awaited.lists(key)) {
+    AwaitedPages& pages = tables_->awaited();
+    if (!reply || !tables_->pages_awaited_replies() || !pages.is_needed_for(*reply))
+      return journal_.record(device::Replied{ticket, reply});
+    // Only a guest that has overwritten its runner goes on replying when it is told to wait.
+    if (!pages.has_room_for(*reply)) return journal_.record(device::Replied{ticket});
+    // It joins the latest now as well, since its release cannot wait for a read.
+    pages.add(key, digest, *reply);
+  }
+  file(key, digest, reply);
+  journal_.record(device::Filed{ticket});
+}
+
 uint64_t Inbox::allowance(uint64_t replied) const {
-  const uint64_t for_awaited = waiting_clients_.allowance(replied);
-  const PagedClients* paged = tables_->paged_clients();
-  if (paged == nullptr) return for_awaited;
-  return std::min<uint64_t>(for_awaited,
-                            std::max<int64_t>(static_cast<int64_t>(replied) + paged->spare_bytes(), 0));
+  int64_t spare =
+      tables_->pages_awaited_replies() ? tables_->awaited().spare_bytes() : waiting_clients_.spare_bytes();
+  if (const PagedClients* paged = tables_->paged_clients()) spare = std::min(spare, paged->spare_bytes());
+  return std::max<int64_t>(static_cast<int64_t>(replied) + spare, 0);
 }
 
 // An older release kept all owners' numbers for the common name in one entry, which stays theirs together.
@@ -451,8 +470,9 @@ Result<> Inbox::check_room(const Submission& submission) const {
   };
   if (fits(open_requests(), &Load::open, 1, limits::kOpenRequests) &&
       fits(queued_bytes_, &Load::queued_bytes, submission.body.size(), limits::kQueuedRequestBytes)) {
-    return submission.awaits ? waiting_clients_.check_room(entry_of(submission), *submission.awaits)
-                             : Result<>();
+    return submission.awaits
+               ? waiting_clients_.check_room(entry_of(submission), *submission.awaits, open_requests())
+               : Result<>();
   }
   return fail(Errc::busy, "the inbox is full");
 }
@@ -546,15 +566,8 @@ void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
   unload(closed.mapped());
   inbox_notes::set_body_size(journal_, ticket, 0);
   waiting_clients_.record_lists();
-  const RequestKey& key = closed.key();
-  const uint64_t digest = closed.mapped().digest;
   tables_->keys().replied(ticket, reply);
-  if (tables_->paged_clients() == nullptr || journal_.state().awaited.lists(key)) {
-    journal_.record(device::Replied{ticket, reply});
-  } else {
-    file(key, digest, reply);
-    journal_.record(device::Filed{ticket});
-  }
+  keep_reply(ticket, closed.key(), closed.mapped().digest, reply);
   // Those with another body were refused when it was taken.
   std::vector<Waiter>& waiters = closed.mapped().waiters;
   for (Waiter& waiter : waiters)
@@ -642,7 +655,11 @@ Result<ClientPage> Inbox::list_clients(const std::string& after) const {
     const Floor floor = floor_of(client.name, client.owner);
     const std::vector<uint64_t> awaited = journal_.state().awaited.replied_numbers(client.name);
     const Floor last = std::max({floor, client.last_number, awaited.empty() ? Floor() : awaited.back()});
-    page.clients.push_back({name_in(client.name), client.owner, floor, last, client.replies + awaited.size(),
+    const auto is_apart = [&](uint64_t number) {
+      return floor >= number || !journal_.state().awaited.find({client.name, number})->place;
+    };
+    page.clients.push_back({name_in(client.name), client.owner, floor, last,
+                            client.replies + std::ranges::count_if(awaited, is_apart),
                             open_requests_of(client.name)});
   }
   return page;

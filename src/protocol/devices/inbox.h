@@ -40,7 +40,7 @@ class Inbox {
   enum class Wait : uint8_t { nothing, pages, keys };  // The last is for an open idempotency key to close.
 
   Inbox(Journal& journal, Generation generation, AfterCommit after_commit, const std::function<Time()>& now,
-        std::function<uint64_t()> random);
+        std::function<uint64_t()> random, std::function<bool()> at_eighth_level);
   ~Inbox();
   InboxTables& tables() const { return *tables_; }
   bool attempt(const std::function<void()>& reads) const;
@@ -137,6 +137,9 @@ class Inbox {
   std::optional<Clients::Likeness> find_answered(const RequestKey& key) const;
   std::optional<std::string> reply_to(const RequestKey& key) const;  // For one that is answered.
   void file(const RequestKey& key, uint64_t digest, const std::optional<std::string>& reply);
+  void keep_reply(uint64_t ticket, const RequestKey& key, uint64_t digest,
+                  const std::optional<std::string>& reply);
+  bool has_use_for(const Idempotency& idempotency) const;
   bool is_past(const RequestKey& key) const;
   std::vector<std::string> names_in_use() const;
   std::vector<std::string> entries_of(const std::string& client) const;

@@ -12,13 +12,20 @@ InboxTables::InboxTables(Journal& journal, Sources sources)
 void InboxTables::reopen() {
   KEEL_ASSERT(pages_.size() == 0);
   keys_ = std::make_unique<KeyTable>(journal_, pages_, sources_.random, sources_.now);
+  awaited_.emplace(journal_, pages_, sources_.random, sources_.after_commit);
   if (journal_.state().has_paged_clients())
-    paged_.emplace(journal_, pages_, sources_.random, sources_.spared);
+    paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.at_eighth_level);
+}
+
+// An earlier holder may have known of the level before this one.
+bool InboxTables::pages_awaited_replies() const {
+  return paged_ &&
+         (sources_.at_eighth_level() || journal_.state().tables.contains(Table::Name::awaited_replies));
 }
 
 bool InboxTables::move_clients_to_pages() {
   if (!PagedClients::would_fit(journal_.state())) return false;
-  paged_.emplace(journal_, pages_, sources_.random, sources_.spared).move_in();
+  paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.at_eighth_level).move_in();
   return true;
 }
 
@@ -26,12 +33,14 @@ void InboxTables::keep_up() {
   pages_.attempt([this] {
     if (paged_) paged_->keep_up();
     keys_->keep_up();
+    awaited_->keep_up();
   });
 }
 
 Bytes InboxTables::take_changes(CheckpointNumber number) {
   if (paged_) paged_->record();
   keys_->record();
+  awaited_->record();
   std::string changes = pages_.take_changes(number);
   Bytes of_journal = journal_.take_changes();
   if (changes.empty()) return of_journal;
@@ -41,9 +50,9 @@ Bytes InboxTables::take_changes(CheckpointNumber number) {
 
 bool has_sound_tables(const DeviceState& state, ImageSizes sizes) {
   using enum Table::Name;
-  return std::ranges::all_of(std::array{names, replies, keys, call_keys, call_responses},
+  return std::ranges::all_of(std::array{names, replies, keys, call_keys, call_responses, awaited_replies},
                              [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
-         (!state.has_paged_clients() || PagedClients::would_fit(state));
+         AwaitedPages::is_sound(state) && (!state.has_paged_clients() || PagedClients::would_fit(state));
 }
 
 }  // namespace keel

@@ -1,6 +1,7 @@
 // All that an inbox keeps of requests that are over, and the one cache of their pages.
 #pragma once
 
+#include "protocol/devices/awaited_pages.h"
 #include "protocol/devices/key_table.h"
 #include "protocol/devices/paged_clients.h"
 
@@ -12,6 +13,8 @@ class InboxTables {
     std::function<Time()> now;
     std::function<uint64_t()> random;
     Clients::Spared spared;
+    AwaitedPages::AfterCommit after_commit;
+    std::function<bool()> at_eighth_level;
   };
 
   InboxTables(Journal& journal, Sources sources);
@@ -21,6 +24,8 @@ class InboxTables {
   Clients& clients() { return paged_ ? *paged_ : *in_journal_; }
   PagedClients* paged_clients() { return paged_ ? &*paged_ : nullptr; }
   KeyTable& keys() { return *keys_; }
+  AwaitedPages& awaited() { return *awaited_; }
+  bool pages_awaited_replies() const;
 
   // The next checkpoint has the whole move, so a crash leaves the clients in one place or the other. No
   // holder of 0.4.0 can run the VM afterwards. False if they do not fit, and stay.
@@ -37,6 +42,7 @@ class InboxTables {
   std::unique_ptr<Clients> in_journal_;
   std::optional<PagedClients> paged_;
   std::unique_ptr<KeyTable> keys_;
+  std::optional<AwaitedPages> awaited_;
 };
 
 // Whether a state from outside describes tables that a VM of these sizes can use.

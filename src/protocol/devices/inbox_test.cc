@@ -91,7 +91,7 @@ class AwaitedReplies : public InboxTest {
     }
   }
 
-  bool guest_waits() const { return inbox->waiting_clients().allowance(kSoFar) < kSoFar; }
+  bool guest_waits() const { return inbox->allowance(kSoFar) < kSoFar; }
 
   static constexpr uint64_t kSoFar = 100 * MiB;
   uint64_t serial = 0;
@@ -169,6 +169,7 @@ TEST_P(AwaitedReplies, ACopyKeepsThemLikeAnyOthers) {
 }
 
 TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
+  at_eighth_level = false;
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   send_awaiting(1, {1}, "quiet");
@@ -193,6 +194,7 @@ TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) 
 }
 
 TEST_P(AwaitedReplies, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
+  at_eighth_level = false;
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   for (const uint64_t number : all) send_awaiting(number, all);

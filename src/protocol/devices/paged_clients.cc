@@ -12,6 +12,7 @@ namespace {
 using ReplyAmount = PagedClients::Amount;
 using ReplyShare = PagedClients::Share;
 using FormerOwner = PagedClients::Former;
+using NameTally = PagedClients::Tally;
 using ClientTotals = PagedClients::Totals;
 
 struct NameRecord {
@@ -23,6 +24,7 @@ struct NameRecord {
   std::vector<FormerOwner> former;
   uint64_t void_before = 0;
   bool forgotten = false;
+  std::optional<NameTally> tally;
 };
 
 }  // namespace
@@ -30,9 +32,11 @@ struct NameRecord {
 KEEL_FIELDS(ReplyAmount, (1, count), (2, bytes));
 KEEL_FIELDS(ReplyShare, (1, added), (2, passed), (3, held));
 KEEL_FIELDS(FormerOwner, (1, until), (2, share));
-KEEL_FIELDS(ClientTotals, (1, counted), (2, names), (3, shares), (4, records), (5, held), (6, wanted));
+KEEL_FIELDS(ClientTotals, (1, counted), (2, names), (3, shares), (4, records), (5, held), (6, wanted),
+            (480, tallies));
+KEEL_FIELDS(NameTally, (1, added), (2, passed));
 KEEL_FIELDS(NameRecord, (1, owner), (2, floor), (3, last_number), (4, behind), (5, replies), (6, former),
-            (7, void_before), (8, forgotten));
+            (7, void_before), (8, forgotten), (480, tally));
 
 namespace {
 
@@ -40,6 +44,7 @@ namespace {
 constexpr uint8_t kHasTag = 1;
 constexpr uint8_t kHasStamp = 2;
 constexpr uint8_t kHasText = 4;
+constexpr uint8_t kHasPlaceInName = 8;
 
 constexpr char kBeforeShare = '\0';  // No name begins with this.
 
@@ -71,10 +76,11 @@ Record decode_value(const Table::Entry& entry) {
 }  // namespace
 
 PagedClients::PagedClients(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw,
-                           Spared spared)
+                           Spared spared, std::function<bool()> at_eighth_level)
     : journal_(journal),
       pages_(pages),
       spared_(std::move(spared)),
+      at_eighth_level_(std::move(at_eighth_level)),
       names_(Table::Name::names, journal, pages, draw),
       replies_(Table::Name::replies, journal, pages, draw),
       totals_(read_note<Totals>(journal.state(), extension::kPagedClients)),
@@ -148,6 +154,7 @@ PagedClients::Filed PagedClients::parse(const Table::Entry& entry) {
   take(filed.likeness.digest);
   if ((parts & kHasTag) != 0) take(filed.likeness.tag);
   if ((parts & kHasStamp) != 0) take(*(filed.stamp = Stamp{}));
+  if ((parts & kHasPlaceInName) != 0) take(*(filed.before_in_name = Amount{}));
   filed.has_text = (parts & kHasText) != 0;
   filed.text_size = entry.value_size - (entry.value().size() - rest.size());
   return filed;
@@ -155,12 +162,13 @@ PagedClients::Filed PagedClients::parse(const Table::Entry& entry) {
 
 void PagedClients::add_reply(const Filed& filed, std::string_view text) {
   const auto& [digest, tag] = filed.likeness;
-  const int parts =
-      (tag != 0 ? kHasTag : 0) | (filed.stamp ? kHasStamp : 0) | (filed.has_text ? kHasText : 0);
+  const int parts = (tag != 0 ? kHasTag : 0) | (filed.stamp ? kHasStamp : 0) |
+                    (filed.before_in_name ? kHasPlaceInName : 0) | (filed.has_text ? kHasText : 0);
   std::string head(1, static_cast<char>(parts));
   head += bytes_of(digest);
   if (tag != 0) head += bytes_of(tag);
   if (filed.stamp) head += bytes_of(*filed.stamp);
+  if (filed.before_in_name) head += bytes_of(*filed.before_in_name);
   replies_.add(reply_key(filed.key), head, text);
 }
 
@@ -180,16 +188,17 @@ PagedClients::Name PagedClients::parse_name(const Table::Entry& entry) {
            record.replies, record.last_number.value_or(0) - record.behind},
           std::move(record.former),
           record.void_before,
-          record.forgotten};
+          record.forgotten,
+          record.tally};
 }
 
 void PagedClients::add_name(Name& name) {
   std::erase_if(name.former, [this](const Former& former) { return former.until <= replies_.begin(); });
   const Client& client = name.client;
-  names_.add(client.name,
-             protobuf::encode(NameRecord{client.owner, client.floor, client.last_number,
-                                         client.last_number.value_or(0) - client.answered_last,
-                                         client.replies, name.former, name.void_before, name.forgotten}));
+  names_.add(client.name, protobuf::encode(NameRecord{client.owner, client.floor, client.last_number,
+                                                      client.last_number.value_or(0) - client.answered_last,
+                                                      client.replies, name.former, name.void_before,
+                                                      name.forgotten, name.tally}));
   ++totals_.records;
 }
 
@@ -325,6 +334,7 @@ void PagedClients::remove(const std::string& name) {
   count_new();
   Name& known = *look_up(name);
   pass_from_owner(known);
+  end_tally(known);
   known.client = {name};
   known.void_before = replies_.end();
   known.forgotten = true;
@@ -380,12 +390,22 @@ void PagedClients::count(Name& name, ShareId id, uint64_t number, size_t size) {
   Client& client = name.client;
   client.last_number = std::max(client.last_number, Floor(number));
   client.answered_last = number;
+  // Keel's own senders await the replies that they need.
+  if (client.replies == 0 && !senders::is_keels(client.owner) && at_eighth_level_()) {
+    name.tally = Tally{};
+    ++totals_.tallies;
+  }
+  if (name.tally) name.tally->added = {name.tally->added.count + 1, name.tally->added.bytes + size};
   ++client.replies;
   note_changed(name);
   Amount& added = known_shares_.at(id).value.added;
   added = {added.count + 1, added.bytes + size};
   change_held(id, 1, static_cast<int64_t>(size));
   ++unsettled_;
+}
+
+void PagedClients::end_tally(Name& name) {
+  if (std::exchange(name.tally, std::nullopt)) --totals_.tallies;
 }
 
 void PagedClients::prepare_for(const Table::Entry& reply) {

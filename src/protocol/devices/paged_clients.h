@@ -5,7 +5,8 @@
 // journal until then. So a new holder reads the few replies since the last settling, and counts them again.
 //
 // Replies are dropped from the table's beginning, once they are beyond their owner's share. One that is
-// within it is moved to the end instead, when it holds up too many others.
+// within it is moved to the end instead, when it holds up too many others. From the eighth level so are the
+// latest few of each name, for which all names have one more share, in equal parts.
 #pragma once
 
 #include <unordered_map>
@@ -33,11 +34,17 @@ class PagedClients final : public Clients {
     uint64_t until = 0;
     ShareId share = 0;
   };
+  // A name's replies, since it last had none.
+  struct Tally {
+    Amount added;
+    Amount passed;
+  };
   struct Name {
     Client client;
     std::vector<Former> former;
-    uint64_t void_before = 0;  // An operator has had its earlier replies forgotten.
-    bool forgotten = false;    // And nobody has used it since.
+    uint64_t void_before = 0;    // An operator has had its earlier replies forgotten.
+    bool forgotten = false;      // And nobody has used it since.
+    std::optional<Tally> tally;  // Nothing if some are from below the eighth level.
   };
   struct Totals {
     uint64_t counted = 0;  // Names and shares take account of the replies before this position.
@@ -46,9 +53,11 @@ class PagedClients final : public Clients {
     uint64_t records = 0;  // Of both in their table, outdated ones too.
     Amount held;
     Amount wanted;  // As `held`, but with no more than a share for each owner.
+    uint64_t tallies = 0;
   };
 
-  PagedClients(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw, Spared spared);
+  PagedClients(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw, Spared spared,
+               std::function<bool()> at_eighth_level);
   // Only a forged export holds what does not.
   static bool would_fit(const DeviceState& state);
   // Takes all names and replies from the journal, as one change.
@@ -88,6 +97,7 @@ class PagedClients final : public Clients {
     RequestKey key;
     Likeness likeness;
     std::optional<Stamp> stamp;
+    std::optional<Amount> before_in_name;  // As the stamp's, among the replies of its name's tally.
     bool has_text = false;
     size_t text_size = 0;
   };
@@ -108,7 +118,8 @@ class PagedClients final : public Clients {
     IdleByOwner idle;
   };
 
-  static constexpr size_t kLongestHead = 1 + sizeof(Likeness) + sizeof(Stamp);  // Before a reply's text.
+  static constexpr size_t kLongestHead =
+      1 + sizeof(Likeness) + sizeof(Stamp) + sizeof(Amount);  // Before a reply's text.
 
   // paged_clients.cc
   // The owners that a floor binds together. VMs cannot number their calls above what clients have used.
@@ -128,6 +139,7 @@ class PagedClients final : public Clients {
   std::optional<Table::Entry> find_reply(const RequestKey& key, size_t most);
   void change_held(ShareId id, int64_t count, int64_t bytes);
   void count(Name& name, ShareId id, uint64_t number, size_t size);
+  void end_tally(Name& name);
   void prepare_for(const Table::Entry& reply);
   bool count_new();
   void settle_soon();
@@ -135,6 +147,7 @@ class PagedClients final : public Clients {
 
   // paged_clients_upkeep.cc
   bool is_settling_due() const;
+  bool is_among_names_latest(const Filed& filed, const Name& name) const;
   Doom doom_of(const Filed& filed, const Name& name, Amount since) const;
   bool pass(const Table::Entry& reply);
   void clean_names();
@@ -147,6 +160,7 @@ class PagedClients final : public Clients {
   Journal& journal_;
   PageCache& pages_;
   Spared spared_;
+  std::function<bool()> at_eighth_level_;
   Table names_;
   Table replies_;
   Totals totals_;

@@ -140,6 +140,23 @@ TEST_F(InPages, OneOwnersTrafficDropsNoneOfAnothersAndTheRoomStaysBounded) {
   EXPECT_EQ(status_of("quiet").floor, 100);
 }
 
+TEST_F(InPages, ANamesLatestRepliesOutlastItsOwnersOtherTraffic) {
+  pay(kEast, "quiet", 1000);
+  pay(kEast, "busy", 5 * limits::kRememberedReplies);
+  after_reply.assign(MiB, '.');
+  for (int job = 0; job < 50; ++job, reload()) pay(kEast, fmt::format("job-{}", job), 1);
+  after_reply.clear();
+  pay(kEast, "quiet", 10);
+  pay(kEast, "busy", 2 * limits::kRememberedReplies);
+  EXPECT_EQ(status_of("quiet").floor, 1010 - 256);
+  EXPECT_EQ(ask(kEast, "quiet", 1000), "run 1000");
+  // The walk must end although all that is left is spared.
+  ASSERT_TRUE(remove("busy"));
+  pay(kWest, "other", kLag);
+  finish_upkeep();
+  EXPECT_LT(image.pages_in_use() * kPageSize, 8 * MiB);
+}
+
 TEST_F(InPages, ManyOwnersTogetherLoseTheOldest) {
   const size_t room = limits::kReplyShares * limits::kRememberedReplies;
   for (size_t count = 0; count < room + kLag; ++count)

@@ -21,6 +21,10 @@ constexpr size_t kMostNames = limits::kClients / 2 * 3;
 // With fewer idle names than this to any one owner, it is the number of owners that has filled the table.
 constexpr size_t kManyNames = 1024;
 
+// A name's latest replies are written again for each share of its owner's later ones, which these bound.
+constexpr size_t kMostLatestOfName = 256;
+constexpr size_t kMostOutlived = 32 * limits::kRememberedReplies;
+
 bool exceeds(Amount amount, size_t shares) {
   return amount.count > shares * limits::kRememberedReplies ||
          amount.bytes > shares * limits::kRememberedReplyBytes;
@@ -63,6 +67,16 @@ void PagedClients::keep_up() {
   });
 }
 
+// Those of all names together come to no more than one share.
+bool PagedClients::is_among_names_latest(const Filed& filed, const Name& name) const {
+  if (!name.tally || !filed.before_in_name) return false;
+  const Amount since{name.tally->added.count - filed.before_in_name->count,
+                     name.tally->added.bytes - filed.before_in_name->bytes};
+  // Names that all have as many replies would only take turns at being moved, hence the 2.
+  return since.count <= kMostLatestOfName &&
+         !exceeds({2 * since.count * totals_.tallies, since.bytes * totals_.tallies}, 1);
+}
+
 // `since` has this reply and all of its owner's later ones.
 PagedClients::Doom PagedClients::doom_of(const Filed& filed, const Name& name, Amount since) const {
   const bool is_full = exceeds(totals_.held, limits::kReplyShares);
@@ -71,7 +85,9 @@ PagedClients::Doom PagedClients::doom_of(const Filed& filed, const Name& name, A
     // repeating what a full inbox refused: to drop it would raise the floor past those.
     const bool borrows = since.count <= limits::kRememberedReplyBytes / limits::kReply ||
                          filed.key.number > name.client.answered_last;
-    return borrows && !is_full ? Doom::stays : Doom::dropped;
+    if (borrows && !is_full) return Doom::stays;
+    if (since.count > kMostOutlived || !is_among_names_latest(filed, name)) return Doom::dropped;
+    return exceeds(totals_.held, 1) ? Doom::moved : Doom::stays;
   }
   if (exceeds(totals_.wanted, limits::kReplyShares)) return Doom::dropped;
   // By then each move makes way for a drop.
@@ -85,6 +101,8 @@ bool PagedClients::pass(const Table::Entry& reply) {
     Share& share = *look_up(id);
     const Amount before = filed.stamp ? filed.stamp->before : share.passed;
     const bool is_void = reply.position < name->void_before;
+    const bool passes_tally = name->tally && !is_void && !filed.stamp;
+    if (passes_tally) filed.before_in_name = name->tally->passed;
     const Amount since{share.added.count - before.count, share.added.bytes - before.bytes};
     const Doom doom = is_void ? Doom::dropped : doom_of(filed, *name, since);
     if (doom == Doom::stays) return false;
@@ -92,6 +110,10 @@ bool PagedClients::pass(const Table::Entry& reply) {
         doom == Doom::moved ? replies_.read(reply.position) : std::nullopt;
     if (doom == Doom::moved && !whole) return false;
     if (!filed.stamp) share.passed = {before.count + 1, before.bytes + filed.text_size};
+    if (passes_tally) {
+      name->tally->passed = {filed.before_in_name->count + 1, filed.before_in_name->bytes + filed.text_size};
+      note_changed(*name);
+    }
     if (whole) {
       filed.stamp = {id, before};
       add_reply(filed, whole->value().substr(whole->value_size - filed.text_size));
@@ -102,7 +124,7 @@ bool PagedClients::pass(const Table::Entry& reply) {
     }
     if (!whole && !is_void) {
       name->client.floor = std::max(name->client.floor, Floor(filed.key.number));
-      --name->client.replies;
+      if (--name->client.replies == 0) end_tally(*name);
       note_changed(*name);
     }
   }
@@ -158,7 +180,7 @@ bool PagedClients::take_census(Census& census) {
   const auto prepare = [&](const Table::Entry& entry) { is_latest = names_.is_latest(entry); };
   const auto take = [&](const Table::Entry& entry) {
     if (is_latest && !share_in(entry)) {
-      const auto [client, former, void_before, forgotten] = parse_name(entry);
+      const auto [client, former, void_before, forgotten, tally] = parse_name(entry);
       const bool may_retire = !client.owner.empty() && !client.owner.starts_with(senders::kGateway);
       if (may_retire && client.replies == 0 && void_before <= replies_.begin())
         census.idle[client.owner].push_back({client.floor, entry.position, names_.hash(entry.key())});

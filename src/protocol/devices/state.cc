@@ -76,6 +76,7 @@ void DeviceState::apply(DeviceEvent event) {
                  [&](device::Extension& now) {
                    if (now.kind == extension::kAwaited)
                      return awaited.apply(now.key, now.value, has_paged_clients() ? nullptr : &replies);
+                   if (now.kind == extension::kAwaitedInPages) return awaited.apply_place(now.key, now.value);
                    extensions.set({now.kind, std::move(now.key)}, std::move(now.value));
                  },
              },
@@ -90,7 +91,11 @@ void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) 
     emit(device::Extension{extension::kAwaited, std::move(key), std::move(value)});
   }
   // Any ticket will do, as none is open yet.
-  awaited.each_reply([&](const RequestKey& key, const Replies::Reply& reply) {
+  awaited.each_reply([&](const RequestKey& key, const Awaited::Reply& reply) {
+    if (reply.place) {
+      auto [name, value] = Awaited::encode(key, reply.digest, *reply.place);
+      return emit(device::Extension{extension::kAwaitedInPages, std::move(name), std::move(value)});
+    }
     emit(device::Taken{0, key, reply.digest});
     emit(device::Replied{0, reply.text});
   });

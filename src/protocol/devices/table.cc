@@ -34,13 +34,15 @@ PageRange region_of(Table::Name name, ImageSizes sizes) {
   constexpr uint32_t kOpenKeys = Table::kBytesForOpenKeys / kPageSize;
   constexpr uint32_t kFar = ImageSizes::kFirstFarPage;
   constexpr uint32_t kCallKeys = Table::kBytesForCallKeys / kPageSize;
+  constexpr uint32_t kCallResponses = Table::kBytesForCallResponses / kPageSize;
   static_assert(kFar >= ImageSizes::kFirstKeyPage + limits::kKeyRoom / kPageSize);
   using enum Table::Name;
   if (name == names) return {Space::state, kFirst, kNames};
   if (name == replies) return {Space::state, kFirst + kNames, kReplies};
   if (name == keys) return {Space::state, kFirst + kNames + kReplies, kOpenKeys + sizes.key_pages};
   if (name == call_keys) return {Space::state, kFar, kCallKeys};
-  return {Space::state, kFar + kCallKeys, Table::kBytesForCallResponses / kPageSize};
+  if (name == call_responses) return {Space::state, kFar + kCallKeys, kCallResponses};
+  return {Space::state, kFar + kCallKeys + kCallResponses, Table::kBytesForAwaitedReplies / kPageSize};
 }
 
 std::string note_key(Table::Name name) { return std::to_string(static_cast<int>(name)); }

@@ -46,7 +46,9 @@ class Table {
   // And ImageSizes::kFarPages.
   static constexpr size_t kBytesForCallKeys = 2304 * MiB;
   static constexpr size_t kBytesForCallResponses = 1280 * MiB;
-  static_assert(kBytesForCallKeys + kBytesForCallResponses == ImageSizes::kFarPages * kPageSize);
+  static constexpr size_t kBytesForAwaitedReplies = 3072 * MiB;
+  static_assert(kBytesForCallKeys + kBytesForCallResponses + kBytesForAwaitedReplies ==
+                ImageSizes::kFarPages * kPageSize);
 
   struct Entry {
     uint64_t position = 0;

@@ -10,14 +10,29 @@ namespace keel {
 namespace {
 
 constexpr size_t kRoom = limits::kAwaitedReplyBytes;
-constexpr size_t kMuchToFetch = kRoom / 16;
-constexpr size_t kRoomForGone = kRoom / 4;
 constexpr size_t kRoomForLists = kRoom / 4 * 3;
+constexpr size_t kPlaceCharge = 256;  // For the record of a reply in pages.
+constexpr size_t kHeldByOpenRequest = limits::kWholeMessage + limits::kAwaitedReplyCharge;
+
+// Once all senders together have `crowd` to fetch, one that has `own` gets no new request in.
+struct Share {
+  size_t crowd = 0;
+  size_t own = 0;
+};
+constexpr Share kShareOfJournal{kRoom / 2, kRoom / 16};
+constexpr Share kShareOfPages{256 * MiB, 16 * MiB};
+static_assert(limits::kAwaitedPagedBytes > kShareOfPages.crowd + limits::kOpenRequests * kHeldByOpenRequest);
 
 // No answer's truth rests on these. A client that is given up has its replies kept among the latest, and if
 // they are dropped from there, it is told that its requests may have run.
 constexpr Duration kSilence = 3s;        // A live client sends its list every second.
 constexpr Duration kLongestFetch = 60s;  // For one that does so, and fetches nothing.
+constexpr Duration kLifetime =
+    10min;  // In pages. It is well over the time for which a gateway holds a request.
+constexpr size_t kRoomForGone = kRoom / 4;
+constexpr size_t kPagesForSilent = 512 * MiB;  // Or a client that crashes again and again would shut out all.
+
+constexpr Duration kBetweenReviews = 200ms;
 
 size_t charge_for(const std::vector<uint64_t>& numbers) { return 512 + 64 * numbers.size(); }
 
@@ -31,6 +46,8 @@ void WaitingClients::recall(Time now) {
 }
 
 bool WaitingClients::crowded() const { return used() > kRoom / 2; }
+
+size_t WaitingClients::records() const { return list_bytes_ + kPlaceCharge * awaited().paged().size(); }
 
 void WaitingClients::hear(const std::string& client, const Awaits& awaits, Time now) {
   const Session session{client, awaits.session};
@@ -96,7 +113,7 @@ void WaitingClients::record(const Session& session, const Awaited::List& list) {
   const auto known = awaited().sessions().find(session);
   if (known == awaited().sessions().end() ? list.numbers.empty() : known->second.numbers == list.numbers)
     return;
-  awaited().each_released(session, list, [this](const RequestKey& request, const Replies::Reply& reply) {
+  awaited().each_released(session, list, [this](const RequestKey& request, const Awaited::Reply& reply) {
     hooks_.released(request, reply);
     note_past(request);
   });
@@ -127,7 +144,7 @@ std::vector<std::pair<WaitingClients::Session, Awaited::List>> WaitingClients::q
        next != senders_.end() && next->first.client.starts_with(senders::kVm); ++next) {
     auto& [session, sender] = *next;
     if (sender.asked || sender.list.numbers.empty()) continue;
-    sender.asked = now - sender.heard_at > kSilence || (crowded() && awaited().bytes_of(session) > 0);
+    sender.asked = now - sender.heard_at > kSilence || (may_hold_guest() && awaited().bytes_of(session) > 0);
     if (sender.asked) questions.emplace_back(session, sender.list);
   }
   return questions;
@@ -148,34 +165,69 @@ void WaitingClients::hear_ended(const Session& session, const std::vector<uint64
   if (crowded()) record_lists();
 }
 
-// One that seems gone may only be cut off. So they keep some room together, and the largest lose it first.
 void WaitingClients::tick(Time now) {
-  if (crowded()) record_lists();
   if (!crowded()) return void(roomy_at_ = now);
-  std::vector<std::pair<size_t, Session>> gone;
-  size_t held = 0;
-  for (const auto& [session, sender] : senders_) {
-    if (senders::is_vm(session.client)) continue;
-    if (now - sender.heard_at > kSilence || now - std::max(sender.fetched_at, roomy_at_) > kLongestFetch)
-      held += gone.emplace_back(awaited().bytes_of(session) + charge_for(sender.list.numbers), session).first;
+  if (!may_hold_guest() && now - reviewed_at_ < kBetweenReviews) return;
+  reviewed_at_ = now;
+  record_lists();
+  if (!crowded()) return;
+  if (!hooks_.has_pages()) return give_up_beyond({kSilence, kLongestFetch, kRoomForGone}, now);
+  for (auto& [session, sender] : senders_) {
+    if (now - sender.heard_at <= kSilence && awaited().bytes_of(session) == 0) sender.fetched_at = now;
   }
-  if (held <= kRoomForGone) return;
-  std::ranges::sort(gone, std::greater());
-  for (auto next = gone.begin(); held > kRoomForGone; held -= (next++)->first) end(next->second);
+  give_up_beyond({kLifetime, kLifetime, kRoomForGone}, now);
+  if (used() > kPagesForSilent || records() > kRoomForLists / 2)
+    give_up_beyond({kSilence, kLongestFetch, kPagesForSilent, kRoomForLists / 2, true}, now);
 }
 
-Result<> WaitingClients::check_room(const std::string& client, const Awaits& awaits) const {
-  if (list_bytes_ > kRoomForLists) return fail(Errc::busy, "too many clients await the VM's replies");
-  if (!crowded() || awaited().bytes_of({client, awaits.session}) < kMuchToFetch) return {};
+void WaitingClients::give_up_beyond(const Patience& patience, Time now) {
+  struct Gone {
+    size_t bytes = 0;
+    size_t records = 0;
+    Duration silence{};
+    Session session;
+  };
+  std::vector<Gone> gone;
+  Gone all;
+  for (const auto& [session, sender] : senders_) {
+    if (senders::is_vm(session.client)) continue;
+    if (patience.spares_gateways && session.client.starts_with(senders::kGatewayClient)) continue;
+    const Duration silence = now - sender.heard_at;
+    if (silence <= patience.silence && now - std::max(sender.fetched_at, roomy_at_) <= patience.fetch)
+      continue;
+    const size_t list = charge_for(sender.list.numbers);
+    gone.push_back({list + awaited().bytes_of(session), list + kPlaceCharge * sender.list.numbers.size(),
+                    silence, session});
+    all.bytes += gone.back().bytes;
+    all.records += gone.back().records;
+  }
+  const auto end_while = [&](const auto& is_over, const auto& first_by) {
+    if (is_over()) std::ranges::sort(gone, {}, first_by);
+    for (; is_over(); gone.pop_back()) {
+      end(gone.back().session);
+      all.bytes -= gone.back().bytes;
+      all.records -= gone.back().records;
+    }
+  };
+  end_while([&] { return all.bytes > patience.bytes; }, &Gone::bytes);
+  end_while([&] { return all.records > patience.records; }, &Gone::silence);
+}
+
+Result<> WaitingClients::check_room(const std::string& client, const Awaits& awaits, size_t open) const {
+  if (records() > kRoomForLists) return fail(Errc::busy, "too many clients await the VM's replies");
+  if (awaited().paged_bytes() + (open + 1) * kHeldByOpenRequest > limits::kAwaitedPagedBytes)
+    return fail(Errc::busy, "the VM's room for replies that have yet to be fetched is full");
+  const Share share = hooks_.has_pages() ? kShareOfPages : kShareOfJournal;
+  if (used() <= share.crowd || awaited().bytes_of({client, awaits.session}) < share.own) return {};
   return fail(Errc::busy, "the VM is short of room for replies, and this client has some to fetch");
 }
 
-uint64_t WaitingClients::allowance(uint64_t replied) const {
-  return replied + kRoom - std::min<uint64_t>(replied + kRoom, awaited().bytes());
+int64_t WaitingClients::spare_bytes() const {
+  return int64_t{kRoom} - static_cast<int64_t>(awaited().bytes());
 }
 
 std::optional<std::string> WaitingClients::holder_of_all_room() const {
-  if (awaited().bytes() <= kRoom) return std::nullopt;
+  if (hooks_.has_pages() || spare_bytes() >= 0) return std::nullopt;
   const auto bytes_of = [this](const auto& each) { return awaited().bytes_of(each.first); };
   return std::ranges::max_element(awaited().sessions(), {}, bytes_of)->first.client;
 }

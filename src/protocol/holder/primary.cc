@@ -64,7 +64,8 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
       inbox_(
           journal_, group.generation(),
           [this](std::function<void()> action) { after_commit(std::move(action)); },
-          [&context] { return context.now(); }, [&context] { return context.ports.clock.random(); }),
+          [&context] { return context.now(); }, [&context] { return context.ports.clock.random(); },
+          [&context] { return context.level() >= kEighthLevel; }),
       streams_(context, local, group.generation(), journal_,
                {.deliver =
                     [this](Outcome outcome) {
@@ -231,9 +232,9 @@ void Primary::submit(Submission submission, Callback<std::string> done,
 Inbox::Wait Primary::try_submit(Submission& submission, Callback<std::string>& done) {
   if (submission.awaits) {
     if (inbox_.wait_of(submission) == Inbox::Wait::pages) return Inbox::Wait::pages;
-    const bool crowded = inbox_.waiting_clients().crowded();
+    const bool is_urgent = inbox_.waiting_clients().may_hold_guest();
     inbox_.hear(submission);
-    if (crowded && journal_.changed()) cut({});  // The guest may be waiting for the room that this has freed.
+    if (is_urgent && journal_.changed()) cut({});
   }
   // The replica takes a new size at its next tick.
   if (submission.idempotency && group_.record().sizes.key_pages > local_.meta().sizes.key_pages)
