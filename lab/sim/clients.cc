@@ -24,7 +24,8 @@ Request& Clients::add(const std::string& vm, Order order) {
               .order = order.id,
               .sent_at = world_.sim.now()});
   if (present != nullptr && present->record().sizes.key_pages > 0 && order.id % 2 == 1) {
-    request.submission.idempotency = {fmt::format("order {}", order.id), request.submission.body, 24h};
+    request.submission.idempotency = {fmt::format("order {}", order.id), request.submission.body,
+                                      key_lifetime};
     request.submission.owner = "host:any";
   }
   return request;

@@ -43,6 +43,7 @@ class Clients {
   const Request* first_open() const;
 
   Duration patience = 400ms;
+  Duration key_lifetime = 24h;
 
  private:
   Request& add(const std::string& vm, Order order);

@@ -138,6 +138,35 @@ class KeyedRequest : public Scenario {
   KeyedRequest() : Scenario({}, {32, 32, limits::kLeastKeyRoom / kPageSize}) {}
 };
 
+TEST_F(KeyedRequest, OneThatALinkHoldsWhileItsKeyExpiresDoesNotRunAgain) {
+  clients.key_lifetime = 1s;
+  for (const Duration delay : {20s, 200s}) {               // By the second, the expired key has been dropped.
+    if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
+    const auto late = hold(from(D) & a<Submit>());
+    const Request& request = settle({&B});
+    Submission held = request.submission;
+    ASSERT_TRUE(held.idempotency);
+    held.client = "gateway-late";
+    D.node().submit(held, [](const auto&) {});
+    ASSERT_TRUE(answered(request, kPromptly));
+    wait(delay);
+    lift(late);
+    wait(kPromised);
+    const auto trace = [&](auto done) { A.node().trace(held, std::move(done)); };
+    EXPECT_EQ(ask<Fate>(trace).value().state, Fate::State::not_run);
+  }
+}
+
+TEST_F(KeyedRequest, TheQuestionOfItsAgeIsRepeated) {
+  if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
+  drop(once(a<AskAge>()));
+  drop(once(a<Age>()));
+  clients.patience = 1min;
+  const Request& request = settle({&D});
+  ASSERT_TRUE(request.submission.idempotency);
+  EXPECT_TRUE(answered(request, kPromised));
+}
+
 // Each try has its own number, so the router cannot join them. Their replies can jam a narrow link.
 TEST_F(KeyedRequest, NotYetItsRepeatsBringOneReplyOverASlowLink) {
   size_t replies = 0;

@@ -37,7 +37,8 @@ KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()>
 }
 
 Result<> KeyTable::check(const Idempotency& idempotency) {
-  const auto& [key, fingerprint, lifetime, statuses, binding, held_for] = idempotency;
+  const auto& [key, fingerprint, lifetime, statuses, binding, held_for, address, caller, only_reads] =
+      idempotency;
   if (key.empty() || key.size() > kLongestKey || fingerprint.size() > kLongestFingerprint ||
       binding.size() > KeyBinding::kLongestEncoding)
     return fail(Errc::invalid, "an idempotency key has 1 to {} bytes, with its hostname", kLongestKey);
@@ -71,7 +72,7 @@ std::optional<KeyTable::Kept> KeyTable::find(const Idempotency& request) {
   kept.first.fingerprint = rest.substr(0, head.fingerprint_size);
   rest.remove_prefix(kept.first.fingerprint.size());
   kept.first.binding = rest.substr(0, head.binding_size);
-  // No host has counted the request's time on a link, so a true repeat gets the benefit of that doubt.
+  // Nobody has counted the request's way to the first host, so a true repeat gets the benefit of that doubt.
   if (expired_for > (is_repeat(kept.first, request) ? timing::kSubmit : Duration{})) return std::nullopt;
   if (head.has_reply != 0) kept.reply = rest.substr(kept.first.binding.size());
   return kept;
@@ -106,7 +107,8 @@ void KeyTable::withdraw(uint64_t ticket) {
 void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply) {
   const auto open = open_.find(ticket);
   if (open == open_.end()) return;
-  const auto& [key, fingerprint, lifetime, statuses, binding, held_for] = open->second;
+  const auto& [key, fingerprint, lifetime, statuses, binding, held_for, address, caller, only_reads] =
+      open->second;
   // Only a forged export has open keys for which no room is held.
   const bool fits = table_.can_take(key.size() + sizeof(Head) + fingerprint.size() + binding.size() +
                                     (reply ? reply->size() : 0));

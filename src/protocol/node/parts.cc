@@ -265,7 +265,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
                    pass_to_holder(context, from, m);
                    context.directory.learn(m.record);
                  },
-                 [&](OneOf<Submit, Submitted, Restarting, Remind, Missing, Declined> auto& m) {
+                 [&](OneOf<Submit, Submitted, Restarting, Remind, Missing, Declined, AskAge, Age> auto& m) {
                    router.on(from, std::move(m));
                  },
                  [&](Survey& m) {

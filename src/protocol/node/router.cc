@@ -71,10 +71,12 @@ void Router::on(const HostId& from, Submit submit) {
     }
     context_.send(from, std::move(submitted));
   };
+  const bool awaits_age = submit.tells_age && submit.submission.idempotency;
   add({.submission = std::move(submit.submission),
        .done = answer,
        .origin = Origin{from, submit.call},
-       .expected = submit.generation});
+       .expected = submit.generation,
+       .awaits_age = awaits_age});
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
@@ -92,8 +94,9 @@ void Router::on(const HostId& from, Submitted submitted) {
 }
 
 void Router::on(const HostId& from, const Remind& remind) {
-  if (!origins_.contains({from, remind.call}))
-    return context_.send(from, Missing{remind.call, remind.tries, remind.name});
+  const auto found = origins_.find({from, remind.call});
+  if (found == origins_.end()) return context_.send(from, Missing{remind.call, remind.tries, remind.name});
+  ask_age(found->second);  // The question or its answer may have been lost.
   if (restarts_here(remind.name)) context_.send(from, Restarting{remind.name});
 }
 
@@ -109,6 +112,27 @@ void Router::on(const HostId&, const Declined& declined) {
   if (found == calls_.end()) return;
   found->second.declined = true;
   route(declined.call);
+}
+
+void Router::ask_age(uint64_t id) {
+  if (const Call& call = calls_.at(id); call.awaits_age)
+    context_.send(call.origin->first, AskAge{call.origin->second, id});
+}
+
+void Router::on(const HostId& from, const AskAge& ask) {
+  Age age{ask.question};
+  if (const auto found = calls_.find(ask.call); found != calls_.end() && found->second.submission.idempotency)
+    age.held_for = found->second.submission.idempotency->held_for + (context_.now() - found->second.began);
+  context_.send(from, age);
+}
+
+// The origin measured it after the request had come here, so it includes all of the time on the link.
+void Router::on(const HostId&, const Age& age) {
+  const auto found = calls_.find(age.question);
+  if (found == calls_.end() || !std::exchange(found->second.awaits_age, false)) return;
+  if (!age.held_for) return void(remove(age.question));
+  found->second.submission.idempotency->held_for = *age.held_for;
+  route(age.question);
 }
 
 void Router::on(const HostId&, const Restarting& restarting) {
@@ -133,12 +157,13 @@ void Router::add(Call call) {
   const uint64_t id = ++last_call_;
   call.began = context_.now();
   bytes_ += call.submission.body.size() + kCallOverhead;
-  if (call.origin) origins_.insert(*call.origin);
+  if (call.origin) origins_.emplace(*call.origin, id);
   waiting.calls.insert(id);
   ++waiting.by_owner[call.submission.owner];
   // A first try that need not wait is made whatever the caller does next.
   auto has_left = std::exchange(call.caller_has_left, {});
   calls_.emplace(id, std::move(call));
+  ask_age(id);
   route(id);
   if (const auto found = calls_.find(id); found != calls_.end())
     found->second.caller_has_left = std::move(has_left);
@@ -156,8 +181,8 @@ void Router::route(uint64_t id) {
   if (for_earlier_vm) return decline(id, *record);
   if (known && call.tried_on && call.tried_on != record->id) {
     if (call.may_have_run()) return end_with_its_vm(id);
-    call = {std::move(call.submission),     std::move(call.done), call.origin, call.expected, call.began,
-            std::move(call.caller_has_left)};
+    call = {std::move(call.submission),      std::move(call.done), call.origin, call.expected, call.began,
+            std::move(call.caller_has_left), call.awaits_age};
   }
   if (Primary* primary = local_primary_(name)) return give(id, call, *primary, record);
   if (!known) return look_for(name, waiting_[name]);
@@ -169,7 +194,7 @@ void Router::route(uint64_t id) {
 
 void Router::give(uint64_t id, Call& call, Primary& primary, const VmRecord* record) {
   const Generation generation = primary.generation();
-  if (call.sent_to == generation) return;
+  if (call.sent_to == generation || call.awaits_age) return;
   call.sent_to = generation;
   if (!begin_try(id, call)) return;
   if (record != nullptr) call.tried_on = record->id;
@@ -221,7 +246,7 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
   call.missing = false;
-  Submit submit{id, next_try(call), record.generation};
+  Submit submit{.call = id, .submission = next_try(call), .generation = record.generation, .tells_age = true};
   // It may arrive so late that another VM has the name.
   submit.submission.id_is_the_hosts = !call.submission.vm_id;
   if (!call.submission.vm_id) submit.submission.vm_id = record.id;

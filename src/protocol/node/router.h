@@ -25,6 +25,8 @@ class Router {
   void on(const HostId& from, const Remind& remind);
   void on(const HostId& from, const Missing& missing);
   void on(const HostId& from, const Declined& declined);
+  void on(const HostId& from, const AskAge& ask);
+  void on(const HostId& from, const Age& age);
 
  private:
   using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
@@ -36,6 +38,7 @@ class Router {
     Generation expected;           // By its origin, which may know of a later record than this host.
     Time began;
     std::function<bool()> caller_has_left;
+    bool awaits_age = false;  // No primary gets it until its origin has answered an AskAge.
     uint32_t tries = 0;
     VmId tried_on;
     Generation sent_to;
@@ -60,6 +63,7 @@ class Router {
 
   void add(Call call);
   bool restarts_here(const std::string& name) const;
+  void ask_age(uint64_t id);
   void expire_calls();
   void route(uint64_t id);
   void send_on(uint64_t id, Call& call, const VmRecord& record);
@@ -80,7 +84,7 @@ class Router {
   uint64_t last_call_;
   std::map<uint64_t, Call> calls_;
   std::map<std::string, Waiting> waiting_;
-  std::set<Origin> origins_;
+  std::map<Origin, uint64_t> origins_;
   size_t bytes_ = 0;
   Time swept_at_ = kLongAgo;
   Lifetime life_;

@@ -318,7 +318,19 @@ struct Announce {
 struct Submit {
   uint64_t call = 0;
   Submission submission;
-  Generation generation;  // Which the sender's record says that the receiver holds.
+  Generation generation;   // Which the sender's record says that the receiver holds.
+  bool tells_age = false;  // The sender answers an AskAge.
+};
+
+// No host sees how long a link has held a Submit. So the receiver of one with an idempotency key asks.
+struct AskAge {
+  uint64_t call = 0;
+  uint64_t question = 0;
+};
+
+struct Age {
+  uint64_t question = 0;
+  std::optional<Duration> held_for;  // As in Idempotency. Nothing if the sender has given the call up.
 };
 
 struct Submitted {
@@ -377,6 +389,6 @@ using Message =
                  Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
                  CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
                  Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound, Sounding,
-                 CallReport, CallReportTaken, BackupOrders, BackupReports>;
+                 CallReport, CallReportTaken, BackupOrders, BackupReports, AskAge, Age>;
 
 }  // namespace keel

@@ -131,6 +131,7 @@ struct VmStatus {
   std::string restarting;          // The phase, if it is.
   uint64_t queued_requests = 0;    // Of the open ones, those that the guest has not taken,
   uint64_t stuck_requests = 0;     // and those older than a client's wait.
+  bool keys_full = false;          // Its room for idempotency keys refuses some callers, or all.
   std::optional<bool> old_kernel;  // Nothing until this holder has looked.
   std::string restart_failure;     // Why the latest restart failed, unless another is under way.
   uint32_t concurrency = 0;        // As declared. 0 for the default.

@@ -33,6 +33,10 @@ struct Idempotency {
   // See key_binding.h. It is kept from the eighth level, and takes the fingerprint's place if both have one.
   std::string binding;
   Duration held_for{};  // By hosts, since the first of them got the request.
+  // Hashes by which the room for keys is shared out. A gateway of 0.5.0 leaves them 0.
+  uint32_t address = 0;
+  uint32_t caller = 0;      // Of the address and the credentials.
+  bool only_reads = false;  // It keeps no key, but is a repeat if an earlier level has kept one for it.
 };
 
 struct Submission {

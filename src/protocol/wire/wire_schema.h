@@ -59,7 +59,7 @@ KEEL_FIELDS(HostDelay, (1, host), (2, delay));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Awaits, (1, session), (2, serial), (3, numbers));
 KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_statuses), (480, binding),
-            (481, held_for));
+            (481, held_for), (482, address), (483, caller), (484, only_reads));
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
             (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
             (294, idempotency));
@@ -94,8 +94,8 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
             (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel),
             (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
-            (352, worth_backing_up), (420, pending), (500, no_calls_since), (520, unstarted), (521, replaces),
-            (560, table_pages), (460, callees));
+            (352, worth_backing_up), (420, pending), (480, keys_full), (500, no_calls_since),
+            (520, unstarted), (521, replaces), (560, table_pages), (460, callees));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
@@ -144,7 +144,10 @@ KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, appli
 KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last), (560, checkpoints));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
-KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));  // 150 was a count of forgets.
+KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation),
+            (480, tells_age));  // 150 was a count of forgets.
+KEEL_FIELDS(AskAge, (1, call), (2, question));
+KEEL_FIELDS(Age, (1, question), (2, held_for));
 KEEL_FIELDS(Submitted, (1, call), (2, answer), (250, name));
 KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
@@ -168,6 +171,6 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
              (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
              (86, PagesFound), (122, Sounding), (280, CallReport), (281, CallReportTaken),
-             (350, BackupOrders), (351, BackupReports));
+             (350, BackupOrders), (351, BackupReports), (480, AskAge), (481, Age));
 
 }  // namespace keel
