@@ -55,6 +55,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} lacks the table [backup] that other hosts have, so its VMs are not backed up."
+      - alert: KeelKeysFull
+        expr: keel_vms_keys_full > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} refuses requests with new idempotency keys. See `keel status` and `keel vm grow --key-room`."
       - alert: KeelCallsInDoubt
         expr: keel_calls_in_doubt > 0 or keel_vms_held_for_calls > 0
         labels: {severity: page}

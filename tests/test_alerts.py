@@ -24,6 +24,7 @@ from harness.etcd_chaos.history import History
 from https_receiver import BREAK, Receiver
 from keel_client import Client, Profile
 from test_disks import OwnDisk
+from test_gateway import Web
 from test_http_outlets import Relay
 from test_languages import GO, SOURCES, output
 
@@ -176,6 +177,14 @@ def a_service_without_keys_breaks_a_connection(c):
     with Receiver(c, c.directory) as receiver:
         relay = Relay(c, c.directory / "relay", receiver=receiver.add_outlets())
         relay.call(relay.place(BREAK))
+
+
+@fault("KeelKeysFull")
+def keys_fill_their_room(c):
+    output(GO, "build", "-o", c.directory / "exposed", SOURCES / "exposed.go")
+    web = Web(c, c.directory / "exposed", "--key-room", 8)
+    for number in range(10):
+        web.ask("/?size=1000000", headers={"Idempotency-Key": str(number)})
 
 
 @fault("KeelVmStuckStarting")

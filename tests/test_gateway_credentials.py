@@ -1,5 +1,8 @@
 """Whose a key is, and what becomes of keys and settings when an exposure changes."""
 
+import base64
+import json
+
 import pytest
 
 from harness import wait_for
@@ -26,6 +29,29 @@ def test_a_caller_that_is_known_by_a_usual_header_gets_no_others_response(web):
         retry = {name: "alice", "X-Auth-Timestamp": "2", "X-Request-Id": "2", "User-Agent": "later",
                  "X-SSL-Session-ID": "2"}
         assert web.ask(f"/?tag={name}", None, key(name) | retry, via="h2").body == first.body
+
+
+def token(subject, issued):
+    claims = json.dumps({"iss": "proxy", "sub": subject, "iat": issued, "exp": issued + 60, "jti": issued})
+    return f"e30.{base64.urlsafe_b64encode(claims.encode()).decode().rstrip('=')}.signature{issued}"
+
+
+def test_a_token_that_a_proxy_signs_anew_names_the_same_caller(web):
+    def statuses(name, *values, **beside):
+        tag = str(next(web.cluster.numbers))
+        got = [web.ask(f"/?tag={tag}", None, key(tag, **beside) | {name: value}).status for value in values]
+        assert web.runs()[tag] == 1
+        return got
+
+    tries = token("alice", 1), token("alice", 22), token("bob", 1), "opaque"
+    assert statuses("X-Jwt-Assertion", *tries, Authorization="secret") == [200, 200, 422, 422]
+    # Anyone could have written the claims, and nothing else shows who did.
+    assert statuses("X-Jwt-Assertion", *tries) == [200, 422, 422, 422]
+    assert statuses("X-User-Token", *tries, Authorization="shared") == [200, 422, 422, 422]
+
+    expose(web, "--credential-header", "!X-User-Token")
+    wait_for(lambda: statuses("X-User-Token", *tries) == [200, 200, 422, 422], "the setting to count")
+    assert statuses("X-User-Token", "opaque", "another") == [200, 200]
 
 
 def test_a_true_repeat_outlasts_a_change_of_the_credential_headers(web):
@@ -62,6 +88,9 @@ def test_a_key_belongs_to_a_certificates_holder_through_a_renewal(web, tmp_path)
         200, 200, 422]
     assert statuses("unnamed", ("/O=all", "a"), ("/O=all", "a"), ("/O=all", "b")) == [200, 200, 422]
     assert web.runs(tls=holder("/CN=bob", "b")) == {"named": 1, "unnamed": 1}
+    expose(web, "--no-client-ca")
+    wait_for(lambda: web.ask("/runs").status == 200, "the host to let anyone in")
+    assert web.ask("/?tag=named", None, key("named")).status == 422
 
 
 def test_exposing_again_changes_only_what_it_names(web, tmp_path):
@@ -74,6 +103,15 @@ def test_exposing_again_changes_only_what_it_names(web, tmp_path):
     assert by_api.json()["settings"] == settings
     assert refusal(web.ask()) == (403, "forbidden", False)
     assert expose(web, "--no-client-ca") == settings | {"client_ca": ""}
+
+
+def test_a_vm_that_is_made_anew_keeps_out_those_whom_its_namesake_did(web, program, tmp_path):  # noqa: F811
+    expose(web, "--client-ca", certify(tmp_path, "root"))
+    web.cluster.keel("vm", "delete", web.name)
+    web.cluster.keel("vm", "create", web.name, "--program", program, "--http", 8080, "--expose", web.hostname,
+                     "--accept-repeats")
+    assert wait_for(lambda: (status := web.ask().status) != 404 and status, "the new route") == 403
+    assert expose(web)["client_ca"]
 
 
 def test_no_header_that_could_pass_for_keels_own_reaches_the_program(web):

@@ -6,9 +6,9 @@ from contextlib import ExitStack
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_gateway import MIB, connect, program, read, refusal  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
+from test_restart import keel
 
 
 @pytest.mark.parametrize("fault", ["pause", pytest.param("partition", marks=pytest.mark.network_faults)])
@@ -52,9 +52,20 @@ def test_reads_take_no_room_for_keys(steady_cluster, start):  # noqa: F811
     assert web.ask(headers=key("payment")).status == 200
 
 
-@open_bug("a stranger fills the room for keys with POSTs to a public page")
 def test_a_strangers_posts_leave_room_for_others_keys(steady_cluster, start):  # noqa: F811
     web = start(steady_cluster, "--key-room", 8)
     for number in range(12):
         web.ask(f"/?size={MIB}", None, key(str(number)))
     assert web.ask(headers=key("payment", Authorization="Bearer alice")).status == 200
+
+
+def test_status_names_a_vm_whose_room_for_keys_is_full(steady_cluster, start):  # noqa: F811
+    web = start(steady_cluster, "--key-room", 8)
+    steady_cluster.wait_until_protected(web.name)
+
+    def refused():
+        answer = web.ask(f"/?size={MIB // 2}", headers={"Idempotency-Key": str(next(steady_cluster.numbers))})
+        return answer.status != 200 and refusal(answer)[1] == "keys-full"
+
+    wait_for(refused, "the room to fill")
+    wait_for(lambda: refused() and web.name in keel(steady_cluster, "status").stdout, "status to say so", 10)

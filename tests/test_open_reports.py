@@ -9,8 +9,7 @@ from harness import wait_for
 from https_receiver import Gate, Receiver
 from open_bugs import open_bug
 from test_alerts import replay, scrape
-from test_gateway import MIB, Web, certify, refusal
-from test_gateway import program as exposed  # noqa: F401
+from test_gateway import certify
 from test_http_outlets import Relay, program  # noqa: F401
 from test_old_lease_store import wait_until_status_says_why
 from test_damaged_disks import MEMBERS, heal
@@ -39,19 +38,6 @@ def test_status_does_not_suggest_declaring_a_running_site_lost(start_cluster):
     wait_for(lambda: cluster.get("/v1/status", patience=10)["hosts"]["up"] == 3, "all hosts to be up")
     said = keel(cluster, "status").stdout
     assert said and "keel site lost" not in said
-
-
-@open_bug("`status` shows nothing while a full room for keys refuses every payment", race=True)
-def test_status_names_a_vm_whose_room_for_keys_is_full(steady_cluster, exposed):  # noqa: F811
-    web = Web(steady_cluster, exposed, "--key-room", 8)
-    steady_cluster.wait_until_protected(web.name)
-
-    def refused():
-        answer = web.ask(f"/?size={MIB // 2}", headers={"Idempotency-Key": str(next(steady_cluster.numbers))})
-        return answer.status != 200 and refusal(answer)[1] == "keys-full"
-
-    wait_for(refused, "the room to fill")
-    wait_for(lambda: refused() and web.name in keel(steady_cluster, "status").stdout, "status to say so", 10)
 
 
 @open_bug("hosts that are cut from two of a VM's hosts call it paused while it runs", race=True)

@@ -4,7 +4,7 @@ keel_library(keel_exposure
   DEPS keel_net nlohmann_json::nlohmann_json)
 
 keel_library(keel_gateway
-  SOURCES courier.cc deletion_ages.cc gateway.cc hostnames.cc idempotency.cc messages.cc
+  SOURCES courier.cc credentials.cc deletion_ages.cc gateway.cc hostnames.cc idempotency.cc messages.cc
   DEPS keel_exposure)
 
 keel_test(gateway_test SOURCES gateway_test.cc DEPS keel_gateway)

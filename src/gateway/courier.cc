@@ -1,5 +1,6 @@
 #include "gateway/courier.h"
 
+#include "protocol/devices/key_table.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
@@ -28,13 +29,15 @@ void Courier::deliver(Submission submission, std::string_view head, std::string_
                       std::function<void(Delivery)> done) {
   KEEL_ASSERT(submission.vm_id);
   submission.owner = owner_;
+  // A gateway of 0.5.0 keeps the key of a read, and a repeat may come through either.
+  if (submission.idempotency && ports_.level() < kEighthLevel) submission.idempotency->only_reads = false;
   submission.body.reserve(head.size() + body.size() + kAroundHead);
   submission.body.append(http_guest::kWholeMark).append(head);
   const size_t head_size = submission.body.size();
   submission.body += body;
   const auto errand = std::make_shared<Errand>(
       Errand{std::move(submission), head_size, std::move(has_left), std::move(done), ports_.now()});
-  if (!errand->submission.idempotency) return begin(errand);
+  if (!keeps_key(errand->submission)) return begin(errand);
   const auto [line, is_first] = repeats_.try_emplace(likeness_of(errand->submission));
   if (is_first) return begin(errand);
   thin_out(line->second);
@@ -102,12 +105,21 @@ void Courier::answered(const std::shared_ptr<Errand>& errand, Result<std::string
 }
 
 void Courier::end(const Errand& errand, Result<std::string> reply) {
-  if (errand.submission.idempotency) {
+  if (keeps_key(errand.submission)) {
     const auto line = repeats_.find(likeness_of(errand.submission));
     Errands& repeats = line->second;
     // If an operator has ended it before it ran, a repeat would run in its place.
     if (!reply && reply.error().code == Errc::abandoned) {
       for (const auto& repeat : std::exchange(repeats, {})) repeat->done({reply, true});
+    }
+    // On a link that takes longer for a reply than its caller waits, no repeat would ever get one of its own.
+    if (const Idempotency& first = *errand.submission.idempotency;
+        reply && !KeyTable::frees_key(first, *reply)) {
+      std::erase_if(repeats, [&](const std::shared_ptr<Errand>& repeat) {
+        if (repeat->submission.idempotency->binding != first.binding) return false;
+        repeat->done({reply});
+        return true;
+      });
     }
     thin_out(repeats);
     if (repeats.empty()) {

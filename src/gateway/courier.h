@@ -4,7 +4,7 @@
 // that the VM keeps its reply until that is fetched.
 //
 // Repeats of one key go one at a time. So however many there are, the VM has one of them from each host, and
-// those whose callers have left meanwhile cost it nothing.
+// those whose callers have left meanwhile cost it nothing. Those that are equal to the first share its reply.
 #pragma once
 
 #include <deque>
@@ -61,6 +61,9 @@ class Courier {
   };
   using Errands = std::deque<std::shared_ptr<Errand>>;
 
+  static bool keeps_key(const Submission& submission) {
+    return submission.idempotency && !submission.idempotency->only_reads;
+  }
   static std::string likeness_of(const Submission& submission);
   void begin(const std::shared_ptr<Errand>& errand);
   void end(const Errand& errand, Result<std::string> reply);

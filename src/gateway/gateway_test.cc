@@ -103,7 +103,8 @@ TEST_F(CourierTest, ReleasesALargeReplyAtOnce) {
 }
 
 TEST_F(CourierTest, SendsRepeatsOfAKeyOneAtATimeAndNoneWhoseCallerHasLeft) {
-  for (int i = 0; i < 100; ++i) deliver(Idempotency{"key", "same"});
+  for (int i = 0; i < 100; ++i)
+    deliver(Idempotency{.key = "key", .fingerprint = "same", .binding = std::to_string(i)});
   EXPECT_EQ(sent_.size(), 1);
   now_ += 7s;
   answer_last("reply");
@@ -114,6 +115,17 @@ TEST_F(CourierTest, SendsRepeatsOfAKeyOneAtATimeAndNoneWhoseCallerHasLeft) {
   deliver();
   EXPECT_EQ(sent_.size(), 2);
   EXPECT_EQ(delivered_.size(), 101);
+}
+
+TEST_F(CourierTest, EqualRepeatsShareOneReplyUnlessThatFreesTheKey) {
+  for (const char* caller : {"alice", "alice", "bob", "alice", "alice"})
+    deliver(Idempotency{"key", "same", 1h, {429}, caller});
+  answer_last("HTTP/1.1 429 Later\r\n\r\n");
+  EXPECT_EQ(delivered_.size(), 1);
+  answer_last("HTTP/1.1 200 OK\r\n\r\n");
+  EXPECT_EQ(delivered_.size(), 4);
+  ASSERT_EQ(sent_.size(), 3);
+  EXPECT_EQ(sent_[2].idempotency.value().binding, "bob");
 }
 
 TEST(DeletionAges, CountOnlyWhileTheHostRuns) {

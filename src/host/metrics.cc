@@ -79,6 +79,8 @@ void add_condition(Registry& out, const Readings& readings) {
       std::ranges::count_if(report.vms, [](const VmStatus& vm) { return vm.usage.latest.failing(); }));
   put(gauges(out, "keel_vms_owed", "VMs held here with owed swaps that wait for an operator."), {},
       std::ranges::count_if(report.vms, has_debts_to_settle));
+  put(gauges(out, "keel_vms_keys_full", "VMs held here whose room for idempotency keys refuses requests."),
+      {}, std::ranges::count(report.vms, true, &VmStatus::keys_full));
   auto& doubts = gauges(out, "keel_calls_in_doubt", "Calls of the VMs held here that wait for an operator.");
   put(doubts, {},
       std::transform_reduce(report.vms.begin(), report.vms.end(), uint64_t{0}, std::plus(),

@@ -4,7 +4,7 @@ keel_library(keel_protocol
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/awaited.cc devices/waiting_clients.cc devices/clients.cc devices/inbox_tables.cc devices/key_table.cc
-          devices/awaited_pages.cc devices/caller_fence.cc devices/key_table_upkeep.cc
+          devices/awaited_pages.cc devices/caller_fence.cc devices/key_table_upkeep.cc devices/key_takers.cc
           devices/page_cache.cc devices/paged_clients.cc devices/paged_clients_upkeep.cc devices/table.cc
           holder/lobby.cc holder/primary_tables.cc
           devices/console.cc holder/primary_console.cc holder/primary_copies.cc

@@ -10,9 +10,10 @@ def test_keys_stop_repeats_and_no_status_frees_one_unless_it_is_chosen(program, 
     old, folder = released_build("0.5.0"), tmp_path / "site"
     write_folders(old / "bin/keel", folder)
 
-    def runs(key, status=200, via=H4):
+    def runs(key, status=200, via=H4, method="POST"):
         headers = {"Idempotency-Key": key, "X-Api-Key": "alice", "Branch": "east"}
-        return ask(c, "old.example", f"/?tag={key}&status={status}", None, headers, via=via).json()["run"]
+        path = f"/?tag={key}&status={status}"
+        return ask(c, "old.example", path, None, headers, method, via=via).json()["run"]
 
     def upgrade(host):
         c.wait_until_protected("vm", timeout=120)
@@ -29,6 +30,7 @@ def test_keys_stop_repeats_and_no_status_frees_one_unless_it_is_chosen(program, 
         site.keel("vm", "create", "vm", "--program", program, "--http", 8080, *PLACES,
                   "--expose", "old.example", "--credential-header", "Branch")
         assert [runs("kept"), runs("limited", 429), runs("limited", 429)] == [1, 1, 2]
+        assert runs("read", method="GET") == 1
         site.keel("vm", "expose", "vm", "other.example", "--credential-header", "Branch")
         changed, = c.keel("vm", "expose", "vm", "other.example", "--key-lifetime", 500)["hostnames"]
         assert changed["settings"]["credential_headers"] == ["branch"]
@@ -36,6 +38,8 @@ def test_keys_stop_repeats_and_no_status_frees_one_unless_it_is_chosen(program, 
         for host in reversed(HOSTS):
             upgrade(host)
             assert [runs("kept"), runs(host), runs(host, via=H1), runs("limited", 429)] == [1, 1, 1, 3]
+            reads = [("read", H4), (f"read-{host}", H4), (f"read-{host}", H1)]
+            assert [runs(key, via=via, method="GET") for key, via in reads] == [1, 1, 1]
         site.build = BUILD
         c.keel("vm", "unexpose", "vm", "other.example")
         again, = c.keel("vm", "expose", "vm", "other.example")["hostnames"]
@@ -46,4 +50,6 @@ def test_keys_stop_repeats_and_no_status_frees_one_unless_it_is_chosen(program, 
         c.keel("vm", "expose", "vm", "old.example", "--no-effect", "401,403,404,429")
         keys = map(str, range(10**6))
         wait_for(lambda: (key := next(keys)) and [runs(key, 429), runs(key, 429)] == [1, 2], "the choice")
+        wait_for(lambda: runs(key := next(keys), method="GET") < runs(key, method="GET"), "the new level")
+        assert runs("read", method="GET") == 1
     erase_data(folder)

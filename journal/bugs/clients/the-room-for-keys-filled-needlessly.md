@@ -9,7 +9,15 @@ Found by a tester (a model). Cases: `one-stranger-fills-the-room-for-keys` and `
 **Fix.** Reads keep no key. When the room is nearly full, a survey counts the expired bytes. Once they are a sixteenth, the live keys are moved to the end, a
 little in each checkpoint.
 
-**Cost, and what is left.** A GET that changes something now runs at each repeat. Where anyone may call, a stranger can still fill the room with keyed POSTs,
-since Keel cannot tell callers apart before the program has. `--client-ca` or `--no-effect 401,403,404` narrows that.
+That left a stranger's keyed POSTs. So the VM now counts what each caller, known by its address and credentials, and each address has taken. A caller must leave
+free an eighth of what it has, and an address a sixteenth. Open keys count at the largest size, or a burst would jump over that margin. Fixed shares were
+rejected, since most services have one large and rightful caller. So was dropping responses and keeping their keys, since a repeat is promised its response.
 
-**Tests.** `test_reads_take_no_room_for_keys` and `Keys.ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast`.
+**Cost.** A GET that changes something now runs at each repeat. A lone caller gets 92% of the default room, and 89% of the largest.
+
+**What cannot be fixed.** A stranger who makes up new credentials for each request still shuts out the callers that share its address, as all do behind one balancer.
+Keel sees the same bytes from it as from that many rightful callers, whose requests the program has answered with a status that may have had an effect. Each of those
+is promised its key for a day, and the room is finite. Only the operator can break the tie, with `--client-ca` or `--no-effect 401,403,404`.
+
+**Tests.** `test_reads_take_no_room_for_keys`, `test_a_strangers_posts_leave_room_for_others_keys`, `SharedKeys.*` and
+`Keys.ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast`.

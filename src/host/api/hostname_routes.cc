@@ -117,6 +117,10 @@ void grant(const Services& services, const Exchange& exchange, const Wish& wish,
   if (last && last->vm_id == wanted.vm_id) {
     wanted.terms = last->terms;
     wanted.had_old_default = last->had_old_default && !wish.settings.contains("no_effect_statuses");
+  } else if (last && last->vm == wanted.vm) {
+    // Making a VM anew, or importing it, must not let in those whom its namesake kept out.
+    wanted.terms.client_ca = last->terms.client_ca;
+    wanted.terms.credential_headers = last->terms.credential_headers;
   }
   wanted.terms = change_terms(wanted.terms, wish.settings).value();
   const Result<Exposure> next =

@@ -203,6 +203,9 @@ std::string concern(const VmView& view) {
   }
   if (view.status != nullptr && view.status->calls_in_doubt > 0)
     parts.push_back(fmt::format("calls in doubt: {}; see `keel vm calls`", view.status->calls_in_doubt));
+  if (view.status != nullptr && view.status->keys_full)
+    parts.emplace_back(
+        "its room for idempotency keys is full, and refuses requests; see `keel vm grow --key-room`");
   std::erase(parts, "");
   return fmt::to_string(fmt::join(parts, "; "));
 }
@@ -213,7 +216,7 @@ std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::paused || !view.state()) return 1;
   if (view.state() == VmState::starting || view.status->held) return 2;
   if (view.status->held_for_calls) return 2;
-  if (output_waits(*view.status) || view.status->calls_in_doubt > 0) return 3;
+  if (output_waits(*view.status) || view.status->calls_in_doubt > 0 || view.status->keys_full) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
   if (view.status->usage.latest.failing() || has_debts_to_settle(*view.status)) return 4;
   if (!view.is_protected() || !backup_concern(view).empty()) return 5;

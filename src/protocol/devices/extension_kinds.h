@@ -43,6 +43,7 @@ enum Kind : uint32_t {
   kAwaited = 211,      // One for each session (awaited.h). An older holder must not meet it.
   kNameReused = 212,   // By the id of the VM whose name it is, so that no copy inherits it.
   kCallerFence = 480,  // One for each VM that has called, by its name.
+  kKeyTakers = 482,
 
   // The inbox's tables. An older holder must meet none of these.
   kTableLayout = 294,     // One for each table.

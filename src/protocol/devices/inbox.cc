@@ -84,9 +84,10 @@ Inbox::Wait Inbox::wait_of(const Submission& submission) const {
     KeyTable& keys = tables_->keys();
     if (const Idempotency* open = keys.find_open(submission.idempotency->key)) {
       awaits_key = KeyTable::is_repeat(*open, *submission.idempotency);
-    } else if (!keys.find(*submission.idempotency) && keys.room() != KeyTable::Room::free) {
+    } else if (!keys.find(*submission.idempotency) && !submission.idempotency->only_reads &&
+               keys.room(*submission.idempotency) != KeyTable::Room::free) {
       keys.drop_expired();
-      awaits_key = keys.room() == KeyTable::Room::held_by_open_keys;
+      awaits_key = keys.room(*submission.idempotency) == KeyTable::Room::held_by_open_keys;
     }
   });
   return !has_pages ? Wait::pages : awaits_key ? Wait::keys : Wait::nothing;
@@ -282,7 +283,9 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     return std::nullopt;
   }
   if (submission.idempotency && !knows(key)) {
-    if (auto known = verdict(*submission.idempotency)) {
+    if (!has_use_for(*submission.idempotency)) {
+      submission.idempotency.reset();
+    } else if (auto known = verdict(*submission.idempotency)) {
       answer(std::move(done), std::move(*known));
       return std::nullopt;
     }
@@ -450,8 +453,16 @@ std::optional<Result<std::string>> Inbox::verdict(const Idempotency& idempotency
   return fail(Errc::conflict, reason::kKeyMismatch, "this idempotency key has been used for another request");
 }
 
+bool Inbox::has_use_for(const Idempotency& idempotency) const {
+  if (!idempotency.only_reads) return true;
+  if (const Idempotency* open = tables_->keys().find_open(idempotency.key))
+    return KeyTable::is_repeat(*open, idempotency);
+  const std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency);
+  return kept && KeyTable::is_repeat(kept->first, idempotency);
+}
+
 Result<> Inbox::check_room(const Submission& submission) const {
-  if (submission.idempotency && tables_->keys().room() != KeyTable::Room::free) {
+  if (submission.idempotency && tables_->keys().room(*submission.idempotency) != KeyTable::Room::free) {
     return fail(Errc::busy, reason::kKeysFull,
                 "the VM's room for idempotency keys is full; see `keel vm grow --key-room`");
   }

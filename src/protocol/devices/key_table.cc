@@ -14,26 +14,39 @@ constexpr size_t kLongestKey = 1 * KiB;
 constexpr size_t kLongestFingerprint = 64;
 constexpr Duration kLongestLifetime = 24h * 3660;
 
-bool frees_key(const Idempotency& idempotency, std::string_view reply) {
-  if (http_guest::is_by_keel(reply)) return http_guest::says_not_run(reply);
-  const auto status = static_cast<uint32_t>(http_guest::status_of(reply));
-  return std::ranges::count(idempotency.freeing_statuses, status) > 0;
-}
+// Those that have taken little may use the space for open keys, down to this.
+constexpr size_t kAlwaysFree = 4 * MiB;
 
 }  // namespace
 
 KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw,
                    std::function<Time()> now)
-    : journal_(journal), now_(std::move(now)), table_(Table::Name::keys, journal, pages, std::move(draw)) {
+    : journal_(journal),
+      now_(std::move(now)),
+      table_(Table::Name::keys, journal, pages, std::move(draw)),
+      takers_(journal) {
   static_assert(kLongestKey + sizeof(Head) + kLongestFingerprint + KeyBinding::kLongestEncoding +
                         limits::kWholeMessage + 2 * kPageSize <=
                     kHeldByOpenKey &&
                 kHeldByOpenKey <= Table::kLongestValue);
+  static_assert(kAlwaysFree > kHeldByOpenKey);
   recall_clock();
+  takers_.forget_before(table_.begin());
   for (const std::string& ticket : note_keys(journal.state(), extension::kOpenKey)) {
     auto idempotency = read_note<Idempotency>(journal.state(), extension::kOpenKey, ticket);
     if (check(idempotency)) admit(start_of<uint64_t>(ticket), std::move(idempotency));
   }
+}
+
+void KeyTable::grow_to(ImageSizes sizes) {
+  table_.grow_to(sizes);
+  key_room_ = sizes.key_pages * kPageSize;
+}
+
+bool KeyTable::frees_key(const Idempotency& idempotency, std::string_view reply) {
+  if (http_guest::is_by_keel(reply)) return http_guest::says_not_run(reply);
+  const auto status = static_cast<uint32_t>(http_guest::status_of(reply));
+  return std::ranges::count(idempotency.freeing_statuses, status) > 0;
 }
 
 Result<> KeyTable::check(const Idempotency& idempotency) {
@@ -78,9 +91,29 @@ std::optional<KeyTable::Kept> KeyTable::find(const Idempotency& request) {
   return kept;
 }
 
-KeyTable::Room KeyTable::room() const {
-  if (table_.room() < Table::kBytesForOpenKeys) return Room::full;
-  return table_.room() < (open_.size() + 1) * kHeldByOpenKey ? Room::held_by_open_keys : Room::free;
+size_t KeyTable::left_for_others(KeyTakers::Taken taken) {
+  return std::max(taken.by_caller / 8, taken.by_address / 16);
+}
+
+size_t KeyTable::least_free(KeyTakers::Taken taken) const {
+  return std::max(left_for_others(taken) + kHeldByOpenKey,
+                  taken.by_caller >= key_room_ / 4 ? Table::kBytesForOpenKeys : kAlwaysFree);
+}
+
+KeyTable::Room KeyTable::room(const Idempotency& request) const {
+  KeyTakers::Taken taken = takers_.taken_by(request);
+  if (table_.room() < least_free(taken)) return Room::full;
+  for (const auto& [ticket, open] : open_) {
+    taken.by_caller += open.caller == request.caller ? kHeldByOpenKey : 0;
+    taken.by_address += open.address == request.address ? kHeldByOpenKey : 0;
+  }
+  return table_.room() < (open_.size() + 1) * kHeldByOpenKey + left_for_others(taken)
+             ? Room::held_by_open_keys
+             : Room::free;
+}
+
+bool KeyTable::is_full_for_some() const {
+  return !table_.empty() && table_.room() < std::max(least_free(takers_.most()), Table::kBytesForOpenKeys);
 }
 
 bool KeyTable::may_have_forgotten(const Idempotency& request) const {
@@ -116,8 +149,10 @@ void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply)
     const Head head{clock() + lifetime, static_cast<uint32_t>(fingerprint.size()),
                     static_cast<uint16_t>(reply.has_value()), static_cast<uint16_t>(binding.size())};
     if (table_.empty()) first_expiry_ = head.expiry;
+    const uint64_t begin = table_.end();
     table_.add(key, std::string(bytes_of(head)) + fingerprint + binding,
                reply ? std::string_view(*reply) : "");
+    takers_.count(open->second, begin, table_.end(), capacity());
   }
   journal_.record(device::Extension{extension::kOpenKey, std::string(bytes_of(ticket))});
   withdraw(ticket);

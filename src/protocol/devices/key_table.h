@@ -9,8 +9,12 @@
 // Nobody knows how large a reply will be. So each open key holds room for the largest, and a reply always
 // fits.
 // The table is larger than the VM's room for keys, so that many can be open even when that is almost full.
+//
+// The more a caller or an address has taken, the more it must leave free, so that it cannot shut the others
+// out.
 #pragma once
 
+#include "protocol/devices/key_takers.h"
 #include "protocol/devices/table.h"
 #include "protocol/limits.h"
 #include "protocol/wire/submission.h"
@@ -26,16 +30,18 @@ class KeyTable {
   enum class Room : uint8_t { free, held_by_open_keys, full };
 
   KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw, std::function<Time()> now);
-  void grow_to(ImageSizes sizes) { table_.grow_to(sizes); }
+  void grow_to(ImageSizes sizes);
   static Result<> check(const Idempotency& idempotency);
   static bool is_repeat(const Idempotency& first, const Idempotency& later);
+  static bool frees_key(const Idempotency& idempotency, std::string_view reply);
 
   const Idempotency* find_open(const std::string& key) const;
   std::optional<uint64_t> ticket_of(const std::string& key) const;  // While it is open.
   // These two may miss.
   std::optional<Kept> find(const Idempotency& request);
   void drop_expired();
-  Room room() const;  // For one more key, which has just been looked for.
+  Room room(const Idempotency& request) const;  // For its key, which has just been looked for.
+  bool is_full_for_some() const;
   bool may_have_forgotten(const Idempotency& request) const;  // Its key, while hosts held it.
 
   // Requests with other tickets are ignored.
@@ -69,6 +75,10 @@ class KeyTable {
   static constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 4 * kPageSize;
 
   Duration clock() const { return now_() - clock_began_; }
+  size_t capacity() const { return key_room_ + Table::kBytesForOpenKeys; }
+  static size_t left_for_others(KeyTakers::Taken taken);
+  size_t least_free(
+      KeyTakers::Taken taken) const;  // With less, the room is full for one that has taken this.
 
   // key_table_upkeep.cc
   void recall_clock();
@@ -81,6 +91,8 @@ class KeyTable {
   Journal& journal_;
   std::function<Time()> now_;
   Table table_;
+  size_t key_room_ = 0;
+  KeyTakers takers_;
   Duration recorded_clock_{};
   Time clock_began_;
   Duration forgotten_until_{};  // Every key that has been dropped had expired by then.

@@ -147,6 +147,58 @@ TEST_F(Keys, AFullRoomRefusesNewOnesAndForgetsNone) {
   EXPECT_EQ(runs, before);
 }
 
+class SharedKeys : public Keys {
+ protected:
+  SharedKeys() {
+    give_key_room(400 * MiB);
+    after_reply.assign(MiB, '.');
+  }
+
+  Slot send_from(uint32_t address, uint32_t caller) {
+    Submission submission = keyed(std::to_string(tries));
+    submission.idempotency->address = address;
+    submission.idempotency->caller = caller;
+    return submit(submission);
+  }
+
+  // In MiB. With no caller, each key has a new one.
+  size_t fill_from(uint32_t address, std::optional<uint32_t> caller) {
+    size_t count = 0;
+    while (outcome(send_from(address, caller.value_or(1000 + tries))) != "busy") ++count;
+    return count;
+  }
+};
+
+TEST_F(SharedKeys, NeitherACallerNorAnAddressTakesAllOfTheRoom) {
+  EXPECT_FALSE(inbox->tables().keys().is_full_for_some());
+  EXPECT_GT(fill_from(1, 1), 380);
+  EXPECT_TRUE(inbox->tables().keys().is_full_for_some());
+  reload();
+  EXPECT_EQ(fill_from(1, 1), 0);
+  EXPECT_GT(fill_from(1, std::nullopt), 20);
+  EXPECT_GT(fill_from(2, 2), 20);
+}
+
+TEST_F(SharedKeys, NorDoesACallerWhoseKeysAreAllOpenAtOnce) {
+  while (send_from(1, 1) != nullptr) continue;
+  for (const GuestRequest& request : std::exchange(queue, {})) queue = {request}, run(), commit();
+  EXPECT_GT(fill_from(1, 2), 20);
+}
+
+TEST_F(Keys, AReadKeepsNoneButFindsOneThatWasKept) {
+  const auto get = [&](const std::string& key, const std::string& fingerprint = "same") {
+    Submission submission = keyed(key, fingerprint);
+    submission.idempotency->only_reads = true;
+    return outcome(submit(submission));
+  };
+  pay("old");
+  EXPECT_EQ(get("old"), "run 1");
+  EXPECT_EQ(get("old", "other"), "run 2");
+  EXPECT_EQ(get("new"), "run 3");
+  EXPECT_EQ(get("new"), "run 4");
+  EXPECT_EQ(pay("old"), "run 1");
+}
+
 TEST_F(Keys, AHeldRequestIsJudgedAsOfItsArrival) {
   const auto held = [&](const std::string& key, Duration span) {
     Submission submission = keyed(key);

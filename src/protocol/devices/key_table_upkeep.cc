@@ -37,7 +37,8 @@ void KeyTable::recall_clock() {
 }
 
 bool KeyTable::has_spare_room(size_t bytes) const {
-  return table_.room() >= Table::kBytesForOpenKeys + bytes;
+  // A caller's count can still include keys that have just been dropped.
+  return table_.room() >= least_free({capacity() + capacity() / 8}) + bytes;
 }
 
 Duration KeyTable::cutoff() const {
@@ -47,6 +48,7 @@ Duration KeyTable::cutoff() const {
 void KeyTable::drop(const Table::Entry& entry) {
   if (entry.position < survey_.position) survey_.count(entry, -1);
   table_.drop_through(entry);
+  takers_.forget_before(table_.begin());
   const Duration expiry = start_of<Head>(entry.value()).expiry;
   if (expiry <= forgotten_until_) return;
   forgotten_until_ = next_second(expiry);
@@ -125,6 +127,7 @@ void KeyTable::keep_up() {
 
 void KeyTable::record() {
   table_.record();
+  takers_.record();
   moved_bytes_ = 0;
   const bool is_due = !table_.empty() && clock() - recorded_clock_ > kUnrecordedWhenBusy;
   if (!std::exchange(must_record_clock_, false) && !is_due) return;

@@ -148,8 +148,10 @@ TEST_F(InPages, ANamesLatestRepliesOutlastItsOwnersOtherTraffic) {
   after_reply.clear();
   pay(kEast, "quiet", 10);
   pay(kEast, "busy", 2 * limits::kRememberedReplies);
-  EXPECT_EQ(status_of("quiet").floor, 1010 - 256);
-  EXPECT_EQ(ask(kEast, "quiet", 1000), "run 1000");
+  const uint64_t floor = status_of("quiet").floor.value();
+  EXPECT_EQ(floor, 1010 - limits::kRememberedReplies / 2 / numbers.size());
+  for (uint64_t number = floor + 1; number <= 1000; ++number)
+    EXPECT_EQ(ask(kEast, "quiet", number), fmt::format("run {}", number));
   // The walk must end although all that is left is spared.
   ASSERT_TRUE(remove("busy"));
   pay(kWest, "other", kLag);

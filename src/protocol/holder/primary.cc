@@ -83,6 +83,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
               .note = [this](EventKind kind,
                              const std::string& detail) { local_.note(kind, generation(), detail); }})),
       pacer_(context, local, group) {
+  inbox_.tables().keys().grow_to(local.meta().sizes);
   activity_.begin(group.generation());
   recall_open_requests(activity_, journal_.state());
   resume_restart();
@@ -417,6 +418,7 @@ void Primary::describe(VmStatus& status) const {
   status.open_requests = inbox_.open_requests();
   status.queued_requests = inbox_.untaken_requests();
   status.stuck_requests = inbox_.older_than(timing::kSubmit);
+  status.keys_full = inbox_.tables().keys().is_full_for_some();
   RolloutMark mark = RolloutMark::in(state);
   status.rollout_fence = mark.fence;
   status.rollout_base = std::move(mark.base);

@@ -7,7 +7,7 @@
 namespace keel {
 
 using BoundHeader = KeyBinding::Header;
-KEEL_FIELDS(BoundHeader, (1, name), (2, value), (3, is_credential));
+KEEL_FIELDS(BoundHeader, (1, name), (2, value), (3, is_credential), (4, claims));
 KEEL_FIELDS(KeyBinding, (1, request), (2, holder), (3, headers));
 
 namespace {
@@ -15,7 +15,9 @@ namespace {
 bool has_credentials_of(const KeyBinding& one, const KeyBinding& other) {
   return std::ranges::all_of(other.headers, [&](const BoundHeader& wanted) {
     const auto own = std::ranges::find(one.headers, wanted.name, &BoundHeader::name);
-    return !wanted.is_credential || wanted.value == (own == one.headers.end() ? 0 : own->value);
+    const BoundHeader has = own == one.headers.end() ? BoundHeader{} : *own;
+    return wanted.value == has.value ||
+           (!wanted.is_credential && (wanted.claims == 0 || wanted.claims == has.claims));
   });
 }
 

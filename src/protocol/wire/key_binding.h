@@ -12,13 +12,15 @@ namespace keel {
 
 struct KeyBinding {
   static constexpr size_t kMostHeaders = 128;
-  static constexpr size_t kLongestEncoding = 64 + 24 * kMostHeaders;
+  static constexpr size_t kLongestEncoding = 64 + 32 * kMostHeaders;
 
   // All are parts of secure hashes.
   struct Header {
     uint32_t name = 0;
     uint64_t value = 0;  // 0 for a credential that the request lacks.
     bool is_credential = false;
+    uint64_t claims =
+        0;  // Of a token that is signed anew for each try. A repeat has these, or the same value.
   };
 
   std::string request;  // Its method, path and body.

@@ -1,0 +1,117 @@
+#include "gateway/credentials.h"
+
+#include <openssl/evp.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "client/sha256.h"
+
+namespace keel::gateway {
+namespace {
+
+constexpr char kPerTry = '!';  // Before a declared name, for a header that differs in each try.
+
+// Many servers take an underscore for a dash.
+std::string plain_name(std::string name) {
+  boost::to_lower(name, std::locale::classic());
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
+bool has_any(const std::string& name, std::initializer_list<std::string_view> wanted) {
+  const std::string words = '-' + name + '-';
+  return std::ranges::any_of(wanted, [&](std::string_view word) { return boost::contains(words, word); });
+}
+
+// Services name these headers as they like, but nearly always from the same few words.
+bool is_usual_credential(const std::string& name) {
+  const bool may_change_between_tries =
+      has_any(name, {"idempoten", "signature", "-sign-", "-hmac-", "nonce", "-time", "-date-", "-request-id-",
+                     "trace", "correlation", "retry", "attempt", "-user-agent-", "csrf", "xsrf", "captcha",
+                     "-sec-", "-ssl-session-", "-tls-session-"});
+  return !may_change_between_tries &&
+         has_any(
+             name,
+             {"auth",     "cookie",       "key-",   "token",      "secret",    "password", "credential",
+              "-jwt-",    "session",      "-user",  "account",    "tenant",    "merchant", "customer",
+              "consumer", "-org-",        "organi", "client-id-", "clientid-", "-app-id-", "application-id-",
+              "email",    "-client-cert", "-dn-"});
+}
+
+// No other caller can know its value, unlike that of a tenant's name or a balancer's cookie.
+bool is_secret(const std::string& name) {
+  return name == "authorization" || has_any(name, {"api-key-", "apikey-", "subscription-key-"});
+}
+
+bool is_set_by_proxy(const std::string& name) {
+  return has_any(name, {"assertion", "proxy", "forwarded", "gateway", "internal", "oidc", "-auth-request-"});
+}
+
+// What a JSON Web Token says, but for the parts that are new at each signing.
+std::optional<std::string> lasting_claims(std::string_view token) {
+  if (std::ranges::count(token, '.') != 2) return std::nullopt;
+  std::string text(token.substr(0, token.rfind('.')).substr(token.find('.') + 1));
+  std::ranges::replace(text, '-', '+');
+  std::ranges::replace(text, '_', '/');
+  const size_t size = text.size() * 3 / 4;
+  text.resize((text.size() + 3) / 4 * 4, '=');
+  std::string payload(text.size(), '\0');
+  if (EVP_DecodeBlock(reinterpret_cast<uint8_t*>(payload.data()),
+                      reinterpret_cast<const uint8_t*>(text.data()), static_cast<int>(text.size())) < 0)
+    return std::nullopt;
+  payload.resize(size);
+  const Result<Json> claims = parse_json(payload);
+  if (!claims || !claims->is_object()) return std::nullopt;
+  std::map<std::string, std::string> lasting;
+  for (const auto& [name, value] : claims->items()) lasting[name] = to_text(value);
+  for (const char* name : {"iat", "nbf", "exp", "nonce"}) lasting.erase(name);
+  if (lasting.contains("sub")) lasting.erase("jti");  // Otherwise its id may be all that names the caller.
+  return to_text(lasting);
+}
+
+}  // namespace
+
+uint64_t short_hash(std::string_view key, std::string_view text) {
+  return from_hex(sha256(fmt::format("{}\n{}", key, text)).substr(0, 16)) | 1;
+}
+
+Caller caller_of(const HttpRequest& request, const Terms& terms, const std::string& key) {
+  std::set<std::string> declared;
+  std::map<std::string, std::string> lines;  // By name.
+  for (const std::string& given : terms.credential_headers) {
+    const std::string& name = *declared.insert(plain_name(given)).first;
+    if (!name.starts_with(kPerTry)) lines[name];
+  }
+  const auto is_credential = [&](const std::string& name) {
+    return name.empty() || declared.contains(name) ||
+           (is_usual_credential(name) && !declared.contains(kPerTry + name));
+  };
+  bool has_secret = false;
+  for (const auto& [given, value] : request.fields) {
+    const std::string name = plain_name(given);
+    if (name == "host" || name == "idempotency-key" || name == "content-length") continue;
+    // Those that find no room count as one credential together.
+    const bool has_room = lines.contains(name) || lines.size() + 1 < KeyBinding::kMostHeaders;
+    lines[has_room ? name : ""] += fmt::format("{}:{}\n", name, value);
+    has_secret |= is_secret(name) && !value.empty() && is_credential(name) && !is_set_by_proxy(name);
+  }
+  Caller caller;
+  for (const auto& [name, text] : lines) {
+    // Keel cannot check a signature, so anyone can write a token's claims. They must not be all that a repeat
+    // shows.
+    const bool may_be_signed_anew = !declared.contains(name) && (declared.contains(kPerTry + name) ||
+                                                                 (has_secret && is_set_by_proxy(name)));
+    const std::optional<std::string> claims = may_be_signed_anew && std::ranges::count(text, '\n') == 1
+                                                  ? lasting_claims(text.substr(name.size()))
+                                                  : std::nullopt;
+    const KeyBinding::Header& header = caller.headers.emplace_back(
+        KeyBinding::Header{.name = static_cast<uint32_t>(short_hash("", name) >> 32),
+                           .value = text.empty() ? 0 : short_hash(key, text),
+                           .is_credential = !claims && is_credential(name),
+                           .claims = claims ? short_hash(key, *claims) : 0});
+    caller.credentials += header.is_credential ? text : claims.value_or("");
+  }
+  return caller;
+}
+
+}  // namespace keel::gateway
