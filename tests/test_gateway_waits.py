@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_gateway import MIB, connect, program, read, refusal  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
 from test_restart import keel
@@ -56,6 +57,14 @@ def test_a_strangers_posts_leave_room_for_others_keys(steady_cluster, start):  #
     web = start(steady_cluster, "--key-room", 8)
     for number in range(12):
         web.ask(f"/?size={MIB}", None, key(str(number)))
+    assert web.ask(headers=key("payment", Authorization="Bearer alice")).status == 200
+
+
+@open_bug("a stranger who makes up credentials fills the room for keys of all callers at its address")
+def test_a_stranger_with_many_names_leaves_room_for_others_keys(steady_cluster, start):  # noqa: F811
+    web = start(steady_cluster, "--key-room", 8)
+    for number in range(48):
+        web.ask(f"/?size={MIB}", None, key(str(number), Authorization=f"Bearer {number}"))
     assert web.ask(headers=key("payment", Authorization="Bearer alice")).status == 200
 
 

@@ -18,7 +18,7 @@ sender does can hold the guest. A silent sender keeps its replies for 10 minutes
 | Add it to the latest replies at its release, as for the others | A release cannot wait for a read. So a reply in pages joins the latest at once |
 | Ten minutes for every sender, whatever they hold | A client that crashes every few seconds, or 36 short-lived ones a second that never say goodbye, would fill the room and get everyone refused. So silent clients, but not gateways or VMs, keep at most 512 MiB and about 7,000 lists together |
 
-**Cost.** A replica can take 3 GiB more, which placement does not count, and each copy compares the sums of that many more unused pages. A reply that stays while
+**Cost.** A replica can take 3 GiB more, and each copy compares the sums of that many more unused pages. A reply that stays while
 others pass is written again, at most once for as many bytes of theirs. Below level 8 nothing has changed, since a holder of 0.5.0 cannot read the table.
 
 **Tests.** `AwaitedInPages.*`, `test_a_callee_serves_others_while_its_caller_is_stopped_with_much_to_fetch` and tests/test_unread_replies.py.
