@@ -10,7 +10,7 @@ import pytest
 from harness import wait_for
 from open_bugs import open_bug
 from test_old_lease_store import rebuild
-from test_damaged_disks import MEMBERS, destroy_log, next_count
+from test_damaged_disks import MEMBERS, await_pause_for_damage, destroy_log, next_count
 from test_sites import outside
 from test_versions import attempt
 
@@ -32,19 +32,37 @@ def declare_s3_lost(cluster):
 def rebuild_beside_a_destroyed_log(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, lease_members=1)
     cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
-    confirmed = int(cluster.send("counter", "count"))
     backups = [cluster.server(host)["pid"] for host in ("h2", "h3")]
-    time.sleep(1)  # For all three logs to become equal.
-    for pid in backups:  # Their power goes a moment sooner, so h1 logs a checkpoint more.
-        os.kill(pid, signal.SIGSTOP)
-    with suppress(TimeoutError):
-        cluster.send("counter", "count", via=["h1"], patience=0.2, timeout=0)
+
+    def last_on(host):
+        return cluster.get(f"/v1/hosts/{host}/report", via=[host])["replicas"][0]["last"]["number"]
+
+    def lose_backups_a_moment_sooner():
+        """Gives the confirmed count, if h1 has logged a checkpoint more before its lease ran out."""
+        confirmed = int(cluster.send("counter", "count"))
+        shared = last_on("h1")
+        late = f"/v1/vms/counter/inbox/late/{confirmed}"
+        for pid in backups:
+            os.kill(pid, signal.SIGSTOP)
+        with suppress(TimeoutError):
+            cluster.call("PUT", late, b"count", via=["h1"], timeout=0.5)
+        if last_on("h1") > shared:
+            return confirmed
+        for pid in backups:
+            os.kill(pid, signal.SIGCONT)
+        cluster.call("PUT", late, b"count")
+        cluster.keel("vm", "move", "counter", to="h1")
+
+    confirmed = wait_for(lose_backups_a_moment_sooner, "h1 to have the longest log")
+    longest = last_on("h1")
+    cluster.wait_for_vm("counter", lambda vm: any((one["durable"] or 0) >= longest for one in vm["replicas"]),
+                        via=["h1"])
     cluster.dev("kill", *MEMBERS)
     cluster.dev("kill", "lease-store", wipe=True)
     destroy_log(cluster, "h1")
     cluster.dev("restart", "lease-store")
     cluster.dev("heal")
-    time.sleep(2)  # For h1 to read its log.
+    wait_for(lambda: cluster.events(kind="replica_damaged", host="h1"), "h1 to read its log")
     rebuild(cluster)
     return cluster, confirmed
 
@@ -59,6 +77,7 @@ def test_a_vm_with_two_sound_replicas_resumes_after_a_rebuild(start_cluster):
 @pytest.mark.no_stand_ins
 def test_a_rebuild_leaves_both_sound_replicas_their_votes(start_cluster):
     cluster, confirmed = rebuild_beside_a_destroyed_log(start_cluster)
+    await_pause_for_damage(cluster)
     cluster.dev("kill", "h1", wipe=True)
     cluster.dev("heal")
     assert int(cluster.send("counter", "count")) in (confirmed + 1, confirmed + 2)

@@ -14,6 +14,7 @@ constexpr ReplicaId kNoReplica{1};
 struct Found {
   HostId host;
   const ReplicaStatus* replica;
+  Life life;  // None if the host has restarted and could begin none. It has then yet to judge its replicas.
 };
 
 // All that is known under one name.
@@ -93,7 +94,9 @@ std::optional<bool> include_a_majority(const std::vector<Found>& all) {
 // A takeover would wait for a damaged replica that is the freshest. But a majority that is whole and not
 // suspect has every commit, which is known only until the rebuild makes suspects of all.
 bool prefer_sound_majority(std::vector<Found>& replicas, std::vector<Found> witnesses) {
-  std::erase_if(witnesses, [](const Found& each) { return each.replica->copying || each.replica->suspect; });
+  std::erase_if(witnesses, [](const Found& each) {
+    return each.replica->copying || each.replica->suspect || !each.life;
+  });
   if (witnesses.empty() || !include_a_majority(witnesses).value_or(false)) return false;
   std::ranges::stable_partition(replicas, [](const Found& each) { return !each.replica->copying; });
   return true;
@@ -106,7 +109,7 @@ std::vector<Seat> members_beside_damage(const Traces& traces) {
   const ReplicaStatus& latest = with_latest_roster(traces.witnesses);
   size_t found = 0;
   bool any_damaged = false;
-  for (const auto& [host, replica] : traces.witnesses) {
+  for (const auto& [host, replica, life] : traces.witnesses) {
     if (replica->roster == latest.roster && !replica->proposed.empty()) return {};
     const auto seat = std::ranges::find(latest.members, host, &Seat::host);
     const bool damaged = replica->copying || replica->end_unknown;
@@ -227,13 +230,13 @@ struct Planner {
       seat(member.host, member.replica, true);
     // Repair parts two of one rack or site later.
     for (const bool on_any_rack : {false, true}) {
-      for (const auto& [host, replica] : traces.replicas) {
+      for (const auto& [host, replica, life] : traces.replicas) {
         if (record.members.size() < (complete ? 2 : 1)) seat(host, replica->id, on_any_rack);
       }
     }
-    for (const auto& [host, replica] : traces.replicas) seat(host, kNoReplica);
+    for (const auto& [host, replica, life] : traces.replicas) seat(host, kNoReplica);
     // Two members share a site while another site is lost.
-    for (const auto& [host, replica] : traces.replicas) {
+    for (const auto& [host, replica, life] : traces.replicas) {
       if (std::ranges::count(freshest.members, Seat{host, replica->id}) > 0) seat(host, kNoReplica, true);
     }
     for (const HostId& host : known ? old->goal.hosts : std::vector<HostId>{}) seat(host, kNoReplica);
@@ -273,7 +276,7 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, std::map<Host
   }
   for (const auto& [host, report] : reports) {
     for (const ReplicaStatus& replica : report.replicas)
-      names[replica.name].replicas.push_back({host, &replica});
+      names[replica.name].replicas.push_back({host, &replica, report.life});
     for (const VmRecord& record : report.records) names[record.name].records.push_back(record);
   }
   // After a rebuild without it, nobody knows a lost host's rack.
@@ -296,7 +299,7 @@ bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostRepo
   Traces traces{.record = record};
   for (const auto& [host, report] : reports) {
     for (const ReplicaStatus& replica : report.replicas) {
-      if (replica.vm == record.id) traces.replicas.push_back({host, &replica});
+      if (replica.vm == record.id) traces.replicas.push_back({host, &replica, report.life});
     }
   }
   keep_latest_vm(traces);

@@ -47,19 +47,21 @@ INSTANTIATE_TEST_SUITE_P(EitherOrder, NamesakesTest, testing::Values("0", "z"));
 
 TEST(RebuildPlan, ADamagedLongestLogLosesItsVoteOnlyToATrustedMajority) {
   const std::vector<Seat> members{{{"a"}, {2}}, {{"b"}, {3}}, {{"c"}, {4}}};
-  for (const bool suspect : {false, true}) {
+  for (const auto& [says_suspect, life] : {std::pair(false, Life{1}), {true, Life{1}}, {false, Life{}}}) {
+    const bool suspect = says_suspect || !life;
     std::map<HostId, std::string> racks;
     std::map<HostId, HostReport> reports;
     for (const Seat& seat : members) {
       const bool damaged = seat == members[0];
       racks[seat.host] = seat.host.value;
+      reports[seat.host].life = life;
       reports[seat.host].replicas = {{.name = "vm",
                                       .vm = {7},
                                       .id = seat.replica,
                                       .stamp = {1},
                                       .copying = damaged,
                                       .vouches_for = damaged ? 6U : 5U,
-                                      .suspect = suspect,
+                                      .suspect = says_suspect,
                                       .members = members}};
     }
     const auto plan = plan_rebuild({}, racks, reports, {});

@@ -11,6 +11,9 @@ Found by a tester (a model). Case: `rebuild-seats-a-lost-log-and-pauses-for-good
 Otherwise, if a member is damaged and all three are found, they keep their seats. The VM is then as it would be with no rebuild. It resumes if the damaged log's end
 can be read, or once that disk is emptied or declared lost, and the plan of `vm recover` no longer calls a sound replica lost.
 
+**A mistake in the first fix.** A host that restarts beside a lost lease store begins no life, and so had not yet marked its replicas suspect. The rebuild took them for trusted,
+and passed over the longest log after a power cut, which could undo commits. The case passed for that reason, unnoticed, since its test is allowed to. Such replicas now count as suspect.
+
 **Why the case must still pause.** All three lost power, and A's destroyed log shows that it had checkpoint n + 1, while B and C have n. Two histories leave those bytes:
 
 1. Only A stored n + 1.
