@@ -156,6 +156,13 @@ def test_a_restore_to_a_checkpoint_of_an_earlier_copy_is_refused_while_that_runs
     store.run("restore", "teller", into=c, replace=True, start=True, checkpoint=good, exits=FAILED)
 
 
+def test_a_repeated_drill_says_that_it_has_run(c, store):
+    create(c, "teller")
+    then = pay_and_back_up(c, "teller", 1)
+    assert books_in(store, c, "teller", at=then) == "sound 1"
+    assert store.of_one("restore", "teller", into=c, drill=True, start=True, at=then)["has_run"]
+
+
 def test_copies_that_are_given_up_do_not_bring_their_deleted_original_back(c, store):
     for name in ("teller", "gone"):
         create(c, name)

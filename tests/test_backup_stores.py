@@ -170,13 +170,14 @@ def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_on
     assert books_in(store, c, "teller") == "sound 2"
 
 
-def test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks(start_cluster, tmp_path):
+def test_the_store_needs_no_new_base_when_both_backups_lose_their_disks(start_cluster, tmp_path):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     (root := tmp_path / "root").mkdir()
     shutil.copy(BUILD / "guests/bookkeeper", root)
     (root / "ballast").write_bytes(os.urandom(40 << 20))
     c.keel("vm", "create", "teller", root=root, program="/bookkeeper", disk=96)
-    backups = set(c.hosts) - {await_backups(c, "teller")["teller"]["primary"]}
+    before = await_backups(c, "teller")["teller"]
+    backups = set(c.hosts) - {before["primary"]}
     for host in backups:  # A base then takes as long as that of a VM of gigabytes.
         settings = c.directory / "servers" / host / "keeld.toml"
         settings.write_text(re.sub(r"read_mib_per_s = \d+", "read_mib_per_s = 1", settings.read_text()))
@@ -188,8 +189,5 @@ def test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks(s
         c.dev("restart", host)
         c.wait_until_protected("teller")
     away.rename(c.directory / "backups")
-    due = c.wait_until_protected("teller")["checkpoint"]
-
-    def is_decided(vm):
-        return vm["backup"] and ((vm["backup"]["checkpoint"] or 0) >= due or vm["backup"]["lag_s"] > 10)
-    assert c.wait_for_vm("teller", is_decided)["backup"]["lag_s"] <= 10
+    assert await_backups(c, "teller")["teller"]["backup"]["base"] == before["backup"]["base"]
+    Store(c.directory / "backup.key", c.directory / "backups").run("verify", "teller")

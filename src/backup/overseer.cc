@@ -65,10 +65,12 @@ void Overseer::see(const Look& look) {
   time_ms_ = look.time_ms;
   decltype(vms_) seen;
   for (const Source& source : look.sources) {
+    // Its lag also dates its beginning, and at the look before another VM may have had its name.
+    const Time since = vms_.contains(source.images.vm) ? before : look.at;
     Vm& vm = seen.insert(vms_.extract(vms_.try_emplace(source.images.vm).first)).position->second;
     vm.folder = source.folder();
     vm.revision = source.revision;
-    vm.lag.reach(source.images.applying, before);
+    vm.lag.reach(source.images.applying, since);
     if (const auto saved = recalled_.extract(source.images.vm))
       vm.lag.learn({saved.mapped().last, look.at - (look.time_ms - saved.mapped().since_ms) * 1ms});
   }

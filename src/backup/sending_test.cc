@@ -333,6 +333,18 @@ TEST(Sending, GivesExactlyOneInstantInEveryWholeObjectThroughAnyFaults) {
   EXPECT_GT(restored, 500);
 }
 
+TEST(Overseeing, DatesNoVmFromBeforeItWasSeen) {
+  Time now{1h};
+  const World world{.now = [&] { return now; }};
+  Overseer overseer(world, "", [](const std::string&) {});
+  overseer.see({now});
+  now += 250ms;
+  overseer.see({.at = now, .sources = {{.images = {.vm = Fleet::kVm.id, .applying = {{1}, 1}}}}});
+  now += 1s;
+  EXPECT_EQ(
+      overseer.oversee({{.id = Fleet::kVm.id, .worth_backing_up = true}}).statuses.at(Fleet::kVm.id).lag, 1s);
+}
+
 TEST(Restoring, SaysWhichObjectIsMissingOrDamaged) {
   Fleet fleet;
   fleet.run(30s, true);

@@ -242,8 +242,9 @@ std::vector<Bytes> Copy::to_pieces(CopyBegin begin, CopyName name) const {
   std::vector<Bytes> pieces;
   PieceWriter out([&](std::string_view piece) { pieces.emplace_back(std::string(piece)); });
   out.add(begin);
+  out.add(name);
   for (const CopyStep& step : steps) out.add(step);
-  out.add(CopyEnd{}, encode(name));
+  out.add(CopyEnd{});
   out.flush();
   return pieces;
 }

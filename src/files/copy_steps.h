@@ -34,8 +34,8 @@ struct CopyData {
 
 struct CopyEnd {};
 
-// Follows CopyEnd in its piece, where the kernel of 0.5.0 does not look. That knows a repeat only by its id,
-// which depends on the files' times.
+// Follows CopyBegin. A host of 0.5.0 sends none, and knows a repeat only by its id, which depends on the
+// files' times.
 struct CopyName {
   // Whether it could be a repeat of a copy whose name the disk lacks, as 0.5.0 kept none.
   enum class Past : uint8_t {
@@ -55,7 +55,7 @@ struct CopyQuestion {
   CopyName name;
 };
 
-using CopyStep = std::variant<CopyBegin, CopyEntry, CopyData, CopyEnd, CopyVerdict>;
+using CopyStep = std::variant<CopyBegin, CopyEntry, CopyData, CopyEnd, CopyVerdict, CopyName>;
 
 inline constexpr size_t kMostCopyData = 64 * KiB;
 inline constexpr size_t kLargestPiece = kMostCopyData + 1 * KiB;
@@ -64,8 +64,8 @@ class PieceWriter {
  public:
   explicit PieceWriter(std::function<void(std::string_view)> send) : send_(std::move(send)) {}
 
-  void add(const CopyStep& step, const std::string& trailer = "") {
-    const std::string bytes = encode(step) + trailer;
+  void add(const CopyStep& step) {
+    const std::string bytes = encode(step);
     if (piece_.size() + bytes.size() > kLargestPiece) flush();
     piece_ += bytes;
   }

@@ -34,7 +34,7 @@ class CopyTest : public testing::Test {
     std::vector<int> errors;
     const CopyName named{hash64(encode(id != 0 ? id : ++last_id)), copy.hash_of_contents()};
     for (const Bytes& piece :
-         copy.to_pieces({.id = hash64(encode(named)), .path = path, .name = name}, named)) {
+         copy.to_pieces({.id = hash64(encode(named), times), .path = path, .name = name}, named)) {
       tidy();
       if (const auto verdict = receiver->take(piece.view())) errors.push_back(verdict->error);
     }
@@ -54,6 +54,7 @@ class CopyTest : public testing::Test {
   std::optional<Volume> volume;
   std::optional<CopyReceiver> receiver;
   uint64_t last_id = 1000;
+  uint64_t times = 0;  // Stands for those of the files, which are part of a copy's id.
 };
 
 TEST_F(CopyTest, AFolderIsMergedAndComesBackTheSame) {
@@ -120,6 +121,14 @@ TEST_F(CopyTest, ARepeatChangesNothingHoweverLateItComes) {
   EXPECT_EQ(copy_in(Copy::of_file(Bytes("other"), 0644, 0).value(), "/file", "", 1), EALREADY);
   EXPECT_EQ(contents(disk, "/file"), "last");
   expect_sound(disk);
+}
+
+TEST_F(CopyTest, ARepeatWithOtherTimesNeedsNeitherRoomNorItsTarget) {
+  const Copy copy = Copy::of_file(Bytes(std::string(5 * MiB, 'x')), 0644, 0).value();
+  for (times = 0; times < 2; ++times) ASSERT_EQ(copy_in(copy, "/data/batch", "", 1), 0);
+  volume->change(
+      [&] { volume->rename(volume->locate(kRoot, "/data", false), volume->locate(kRoot, "/paid", false)); });
+  EXPECT_EQ(copy_in(copy, "/data/batch", "", 1), 0);
 }
 
 TEST(Copy, NoEntryOfAnArchiveOrAGuestLeadsOutOfItsTop) {

@@ -144,8 +144,6 @@ std::optional<CopyVerdict> CopyReceiver::take(std::string_view piece) {
       if (decoder.left() == 0) return std::nullopt;
       auto step = decoder.next<CopyStep>();
       if (!decoder.ok()) throw Refusal{ENOMEM};  // The caller had room only for its start.
-      if (std::holds_alternative<CopyEnd>(step))
-        name_ = decoder.left() > 0 ? std::optional(decoder.next<CopyName>()) : std::nullopt;
       in_place = std::visit([this](auto& chosen) { return this->take_step(chosen); }, step);
     }
   } catch (const Refusal& refusal) {
@@ -159,15 +157,31 @@ std::optional<CopyVerdict> CopyReceiver::take(std::string_view piece) {
 
 bool CopyReceiver::take_step(CopyBegin& begin) {
   copy_ = std::move(begin);
-  if (has_copy(volume_, copy_.id)) return true;
+  name_.reset();
+  return has_copy(volume_, copy_.id);
+}
+
+bool CopyReceiver::take_step(CopyName name) {
+  name_ = name;
+  if (const std::optional<CopyVerdict> earlier = find_copy(volume_, copy_.id, name)) {
+    if (earlier->error != 0) throw Refusal{earlier->error};
+    return true;
+  }
+  if (name.past == CopyName::Past::unknown && count_in(volume_, kCopies) > count_in(volume_, kSettled))
+    throw Refusal{ESTALE};
+  return false;
+}
+
+// Only once it is known to be no repeat, which needs neither its target nor room.
+void CopyReceiver::prepare() {
   find_target();
   const Volume::Usage usage = volume_.usage();
   if (copy_.blocks > usage.free_blocks || copy_.inodes > usage.free_inodes) throw Refusal{ENOSPC};
   if (volume_.hidden_folder() == 0) volume_.change([&] { volume_.make_hidden_folder(); });
-  return false;
 }
 
 bool CopyReceiver::take_step(const CopyEntry& entry) {
+  if (entry.path.empty()) prepare();
   modified_ = {entry.modified, 0};
   Place place = staged(std::string_view(entry.path).substr(0, entry.path.rfind('/')));
   // The host gives no name twice, and nothing has been removed, so only the folder's last block matters.
@@ -201,13 +215,6 @@ bool CopyReceiver::take_step(const CopyData& data) {
 
 // The program has run meanwhile, so the target is looked for again.
 bool CopyReceiver::take_step(CopyEnd) {
-  if (const auto earlier = name_ ? find_copy(volume_, copy_.id, *name_) : std::nullopt) {
-    if (earlier->error != 0) throw Refusal{earlier->error};
-    return true;
-  }
-  if (name_ && name_->past == CopyName::Past::unknown &&
-      count_in(volume_, kCopies) > count_in(volume_, kSettled))
-    throw Refusal{ESTALE};
   volume_.change([&] {
     merge(staged(""), find_target());
     remember();

@@ -42,11 +42,13 @@ class CopyReceiver {
   };
 
   bool take_step(CopyBegin& begin);  // Each is true if the copy is now in place.
+  bool take_step(CopyName name);
   bool take_step(const CopyEntry& entry);
   bool take_step(const CopyData& data);
   bool take_step(CopyEnd);
   static bool take_step(const CopyVerdict&) { throw Refusal{EPROTO}; }
 
+  void prepare();
   Place staged(std::string_view path);
   Place find_target();
   void merge(const Place& from, const Place& to);

@@ -652,6 +652,16 @@ TEST(Release, AFileThatWasOnlyOpenedForWritingGoesBack) {
   }
 }
 
+TEST(Release, AnAddedFileThatWasOnlyOpenedForWritingGoesBack) {
+  Vm vm{{"code", "1"}};
+  vm.give({{"fee", "100"}});
+  vm.as_guest([](Volume& volume) { volume.set_stamp(place_of(volume, "/fee").inode, std::nullopt); });
+  for (const bool is_there : {false, true}) {
+    vm.go_back();
+    EXPECT_EQ(vm.files().contains("/fee"), is_there);
+  }
+}
+
 TEST(Release, EachHasItsOwnHardLinksWhereverACrashComes) {
   const auto root = [](bool linked) {
     return std::vector<TarEntry>{{"credits", "head"},

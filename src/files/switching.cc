@@ -210,9 +210,12 @@ void ReleaseStore::take_away(const Item& item, const std::string& release, const
   if (!is_lent(item.path, release)) note_if_spent(item);
   if (place.inode == 0 || volume_.is_folder(place.inode)) return;
   if (next != nullptr && volume_.stamp(place.inode) == next->hash) return;
-  // A file that was only opened for writing holds no data, so it does not keep another release's out.
-  if (next != nullptr && !volume_.stamp(place.inode) && volume_.began_as(place.inode) == item.hash &&
-      in_slot(*next) != 0 && !has_written_journal(place) && has_content_of(item))
+  // A file that was only opened for writing holds no data, so it does not keep another release's out, nor
+  // outlast going back. A journal stays with its database.
+  const bool gives_way =
+      next != nullptr ? in_slot(*next) != 0 : !state_.unfinished && !database_of(item.path);
+  if (gives_way && !volume_.stamp(place.inode) && volume_.began_as(place.inode) == item.hash &&
+      !has_written_journal(place) && has_content_of(item))
     volume_.set_stamp(place.inode, item.hash);
   if (!is_untouched(place, item.hash)) {
     if (is_cache(volume_, item.path, place.inode)) return volume_.remove(place);

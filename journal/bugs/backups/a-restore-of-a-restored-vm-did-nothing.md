@@ -13,3 +13,5 @@ Found by a tester (a model), with `restore-of-a-restored-vm-does-nothing`.
 **What is left.** The very same command, with the copy still running, cannot be told from a repeat. It exits with 0, and says that it left the VM as it is. A primary of 0.5.0 does not say whether its VM has run.
 
 **Test.** `test_a_restore_never_touches_an_earlier_copy_that_has_run`.
+
+A drill never counts as started, so a repeat still called it restored. One that runs is now left as it is too: `test_a_repeated_drill_says_that_it_has_run`. One that has been stopped again is not recognised.

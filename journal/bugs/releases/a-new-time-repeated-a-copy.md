@@ -8,7 +8,7 @@
 
 **Fix.** The disk keeps each request's name for life, with a hash of its target and contents, in the copy's own transaction (files/copy_names.h). Other contents under a used name are refused. The VM's state keeps the id of every restart (devices/past_restarts.h).
 
-**Cost.** 16 bytes of the guest's disk for each copy, and up to as much again unused. A repeat with other times is staged before it is recognised. A VM refuses its 262,145th restart. A guest with the kernel of 0.5.0 would repeat them, so an upgraded primary gives it none until it is restarted.
+**Cost.** 16 bytes of the guest's disk for each copy, and up to as much again unused. A VM refuses its 262,145th restart. A guest with the kernel of 0.5.0 would repeat them, so an upgraded primary gives it none until it is restarted.
 
 **Wrong guesses.** A table on the holder would cover old kernels, but a failover can part it from the kernel's transaction.
 

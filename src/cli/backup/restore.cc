@@ -93,9 +93,11 @@ class Restore {
       return is_known || (vm.at("state") != "paused" && vm.at("state") != "unknown") ? Pending(kDone)
                                                                                      : describe_state(vm);
     };
-    return wait_for_vm(api_, *record, options_.wait, has_spoken).map([](const Json& vm) {
+    return wait_for_vm(api_, *record, options_.wait, has_spoken).map([this](const Json& vm) {
       if (vm.value("unstarted", Json()) == false)
         return vm.at("state") == "stopped" ? Stage::stopped_again : Stage::started;
+      // A drill counts as unstarted for good, since that is what keeps its output in.
+      if (options_.drill && vm.at("state") == "running") return Stage::started;
       const bool is_whole = std::set<Json>{"stopped", "running", "halted", "exited"}.contains(vm.at("state"));
       return is_whole ? Stage::imported : Stage::unfinished;
     });
