@@ -423,6 +423,14 @@ def test_encrypting_a_machine_that_is_in_use(site):
     assert undisturbed(site.cluster, teller)
 
 
+def test_encrypting_a_machine_leaves_it_cordoned(site):
+    site.cluster.keel("host", "cordon", "h1")
+    block = SECTIONS["Encrypting a machine that is in use"][0]
+    site.shell("until keel host list | grep cordoned; do sleep 0.1; done\n"
+               + block.replace("/var/lib/keel", "/var/lib/keel/h1"))
+    wait_for(lambda: re.search(r"^h1 .* cordoned", site.shell("keel host list"), re.M), "h1 to be cordoned")
+
+
 def test_moving_a_store_and_replacing_a_disk(site):
     cluster = site.cluster
     (site.folder / "lib/fast").mkdir()
