@@ -6,12 +6,14 @@ import os
 import re
 import signal
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_for
 from harness.https_bank import HttpsBank
 from https_receiver import Gate, Receiver, reconfigure
+from open_bugs import open_bug
 from test_files import fail_over
 from test_gateway import ask
 from test_http_outlets import Relay, program  # noqa: F401
@@ -78,6 +80,22 @@ def test_a_daemon_that_is_asked_to_stop_passes_on_its_calls_first(cluster, progr
         assert waiting.result().verdict == (201,)
         wait_for(lambda: cluster.server(old)["state"] == "exited", "the daemon to exit")
         cluster.dev("restart", old)
+
+
+@open_bug("the limit of 15 s on a stop cuts the wait for calls short")
+def test_a_daemon_that_is_asked_to_stop_gives_a_call_its_full_time(cluster, program, tmp_path):  # noqa: F811
+    with Receiver(cluster, tmp_path) as receiver:
+        relay, gate = Relay(cluster, program, receiver=receiver.add_outlets()), Gate()
+        cluster.wait_until_protected(relay.name)
+        relay.call_and_leave(relay.place(gate), keep=True)
+        [old] = relay.calls()[0]["senders"]
+        pid, asked = cluster.server(old)["pid"], time.monotonic()
+        os.kill(pid, signal.SIGTERM)
+        wait_for(lambda: cluster.server(old)["state"] == "exited", "the daemon to exit", 120)
+        waited = time.monotonic() - asked
+        gate.open()
+        cluster.dev("restart", old)
+        assert waited >= 20
 
 
 def test_a_vm_is_held_after_a_forced_recovery(start_cluster, program, tmp_path):  # noqa: F811
