@@ -376,6 +376,16 @@ class Trial {
     nemesis_.relent();
   }
 
+  // The least that what has been copied so far could take, at the rate that this cluster allows.
+  Duration time_for_copies(const VmAudit& vm) {
+    const VmStatus status = world_.status(vm.record()).value_or(VmStatus{});
+    const auto heir = std::ranges::find(status.replicas, vm.record().goal.primary.value_or(HostId{}),
+                                        &FollowerStatus::host);
+    return heir == status.replicas.end()
+               ? 0s
+               : Duration(Duration(1s) * heir->copied_bytes / world_.setup.node.copy_bytes_per_s);
+  }
+
   // An undisturbed move takes one claim, and ends where it was asked to.
   void time_move() {
     const VmAudit& vm = *operator_.find(vms_.front());
@@ -383,7 +393,11 @@ class Trial {
     const HostId& to = world_.any_host().name;
     if (to == before.holder) return;
     operator_.move(before.name, to);
-    sim_.run_until([&] { return vm.record().generation != before.generation; }, kPromisedOutage);
+    const auto claimed = [&] { return vm.record().generation != before.generation; };
+    const Duration end = sim_.now() + kPromisedOutage;
+    sim_.run_until(claimed, kPromisedOutage);
+    while (!claimed() && !sim_.failed() && sim_.now() < end + time_for_copies(vm))
+      sim_.run_until(claimed, 10ms);
     expect_answer(clients_.send(before.name, {}), kUnstalled, "after a move");
     if (vm.record().holder != to || vm.record().generation.value != before.generation.value + 1) {
       sim_.fail("a move to {} left {}", to, describe(vm.record()));
@@ -434,11 +448,29 @@ class Trial {
     for (const Duration end = sim_.now() + kRecoveryLimit; sim_.now() < end && !sim_.failed();) {
       if (world_.poll_until(at_rest, 1s)) return check_books();
       for (Host& host : world_.hosts) operator_.end_drain(host);
+      grow_used_up_key_room();
       for (const std::string& vm : vms_) {
         if (!recover_if_log_is_destroyed(vm)) operator_.revive(vm);
       }
     }
     sim_.fail("the cluster never came to rest: {}", trouble);
+  }
+
+  // A full room rightly refuses new keys. It counts as used up only by the clients' own account.
+  void grow_used_up_key_room() {
+    const Request* open = clients_.first_open();
+    const VmAudit* vm =
+        open != nullptr && open->submission.idempotency ? operator_.find(open->submission.vm) : nullptr;
+    if (vm == nullptr) return;
+    uint64_t kept = 0;
+    for (const Request& each : clients_.requests()) {
+      if (each.submission.vm == open->submission.vm && each.submission.idempotency) kept += each.reply.size();
+    }
+    ImageSizes sizes = vm->record().sizes;
+    if (2 * kept < sizes.key_pages * kPageSize) return;
+    sizes.key_pages *= 2;
+    Host& host = world_.host(vm->record().holder);
+    host.run([&host, record = vm->record(), sizes] { host.node().grow(record, sizes, [](const auto&) {}); });
   }
 
   void check_books() {
