@@ -152,3 +152,46 @@ def test_it_tells_when_every_copy_of_a_file_is_gone(cluster):
     assert cluster.keel("audit")["missing_files"] == names
     with pytest.raises(CommandFailed, match=f"actions are missing.*{names[0]}"):
         cluster.keel("audit", all=True)
+
+
+def test_one_damaged_copy_of_the_trail_hides_no_action(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, lease_members=1)
+    cluster.create_vm("teller")
+    for verb in ("stop", "start") * 15:
+        assert cluster.call("POST", f"/v1/vms/teller/{verb}", via=["h1"], patience=30).status == 200
+    actions = trail(cluster, all=True)
+    own = max(folder_of(cluster, "h1").iterdir(), key=lambda path: path.stat().st_size)
+    sound = own.read_bytes()
+    copies = {host: folder_of(cluster, host) / own.name for host in cluster.hosts}
+    wait_for(lambda: all(one.exists() and one.read_bytes() == sound for one in copies.values()), "the copies")
+
+    def overwrite(copy, beginning):
+        with copy.open("r+b") as file:
+            file.write(beginning)
+
+    for host, copy in copies.items():
+        for damage in bytes(4096), sound.replace(b"teller", b"seller", 1):
+            overwrite(copy, damage)
+            read = cluster.keel("audit", all=True)
+            assert (read["actions"], read["damaged_copies"]) == (actions, [f"{host}:{own.stem}"])
+        overwrite(copy, sound)
+    for copy in copies.values():
+        overwrite(copy, bytes(4096))
+    with pytest.raises(CommandFailed, match="actions may be missing"):
+        cluster.keel("audit", all=True)
+
+
+def test_a_reading_of_a_console_is_no_part_of_a_refused_one_or_of_a_namesakes(steady_cluster):
+    c = steady_cluster
+
+    def read(after):
+        return c.call("GET", f"/v1/vms/teller/console?after={after}", via=["h1"], patience=30)
+
+    assert read("start").status == 404
+    for _ in range(2):
+        c.create_vm("teller")
+        cursor = read("start").headers["keel-cursor"]
+        assert read(cursor).status == 200
+        c.keel("vm", "delete", "teller")
+    readings = [one["error"] for one in trail(c) if one["action"] == "vm logs"]
+    assert readings == ["not_found", None, None]

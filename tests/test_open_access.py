@@ -1,4 +1,4 @@
-"""Known issues with secrets and the audit trail."""
+"""Known issues with secrets."""
 
 import base64
 import json
@@ -8,14 +8,10 @@ from urllib.parse import urlencode
 from harness import wait_for
 from https_receiver import BREAK
 from open_bugs import open_bug
-from test_audit import folder_of, trail
 from test_http_outlets import Relay, c, program, receiver  # noqa: F401
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
-from test_revocation import issue, status
-
-BLOCK = 4096
 
 
 def as_option(secret, folder):
@@ -25,34 +21,6 @@ def as_option(secret, folder):
 
 def shows_part(secret, done):
     return any(secret[at:at + 16] in done.stdout + done.stderr for at in range(len(secret) - 15))
-
-
-@open_bug("`keel audit` reads one copy of the trail, and skips its damaged lines in silence", race=True)
-def test_one_damaged_copy_of_the_trail_hides_no_action(start_cluster):
-    cluster = start_cluster(hosts=3, racks=3, lease_members=1)
-    cluster.create_vm("teller")
-    for verb in ("stop", "start") * 15:
-        assert cluster.call("POST", f"/v1/vms/teller/{verb}", via=["h1"], patience=30).status == 200
-    actions = len(trail(cluster, all=True))
-    name = max(folder_of(cluster, "h1").iterdir(), key=os.path.getsize).name
-    for host in cluster.hosts * 5:  # Which copy is read is a matter of chance.
-        copy = folder_of(cluster, host) / name
-        wait_for(lambda: copy.exists() and copy.stat().st_size > BLOCK, f"{host}'s copy")
-        with open(copy, "r+b", buffering=0) as file:
-            sound = file.read(BLOCK)
-            os.pwrite(file.fileno(), bytes(BLOCK), 0)
-            done = keel(cluster, "audit", "--all")
-            os.pwrite(file.fileno(), sound, 0)
-        assert done.returncode != 0 or done.stderr or done.stdout.count(" teller") == actions
-
-
-@open_bug("a reading of the console with `after` is not recorded if a refused one came before")
-def test_the_trail_has_a_reading_of_the_console_that_follows_a_refused_one(c):  # noqa: F811
-    ana, console = issue(c, "ana", operator=True), "/v1/vms/teller/console?after=start"
-    assert status(c, ana, "h1", target=console) == 404
-    c.create_vm("teller")
-    assert status(c, ana, "h1", target=console) == 200
-    assert ("vm logs", None) in [(one["action"], one["error"]) for one in trail(c, by="ana")]
 
 
 @open_bug("a failed restart quotes the end of a long secret that was printed a line at a time", race=True)

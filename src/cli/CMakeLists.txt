@@ -25,6 +25,7 @@ keel_program(keel
     apply/serving.cc
     apply/vm_json.cc
     audit.cc
+    audit_lines.cc
     backup/archive.cc
     backup/bulk.cc
     backup/commands.cc
@@ -87,4 +88,4 @@ keel_program(keel
     keel_storage)
 
 keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc
-  terminal.cc text.cc text_test.cc DEPS keel_protocol)
+  audit_lines.cc audit_lines_test.cc terminal.cc text.cc text_test.cc DEPS keel_protocol)

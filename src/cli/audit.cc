@@ -1,6 +1,5 @@
 // keel audit
-#include <sstream>
-
+#include "cli/audit_lines.h"
 #include "cli/every_host.h"
 #include "cli/text.h"
 
@@ -18,7 +17,8 @@ struct Options {
 
 struct File {
   std::string name;
-  std::multimap<uint64_t, std::string, std::greater<>> hosts;  // By the length of their copies.
+  std::set<std::string> awaited;              // The hosts that have a copy, and have yet to give it.
+  std::map<std::string, std::string> copies;  // By host.
   int64_t changed_ns = 0;
 };
 
@@ -45,7 +45,8 @@ class Reader {
     for (const File& file : files_) names.erase(file.name);
     return names;
   }
-  size_t unread_files() const { return unread_; }
+  const std::set<std::string>& unreadable_files() const { return unreadable_; }
+  const std::set<std::string>& damaged_copies() const { return damaged_; }
 
  private:
   Result<> list_files() {
@@ -57,7 +58,7 @@ class Reader {
         for (const Json& copy : listed->at("files")) {
           File& file = by_name[copy.at("name")];
           file.name = copy.at("name");
-          file.hosts.emplace(copy.at("bytes"), host);
+          file.awaited.insert(host);
           file.changed_ns = std::max<int64_t>(file.changed_ns, copy.at("changed_ns"));
         }
       });
@@ -75,22 +76,24 @@ class Reader {
            (!actions_.empty() && file.changed_ns + kSkew.count() >= actions_.begin()->first);
   }
 
+  // Lines have no checksums, so only the other copies can show that one is damaged.
   void fetch(File& file) {
-    if (file.hosts.empty()) return void(++unread_);
-    const std::string host = file.hosts.extract(file.hosts.begin()).mapped();
-    hosts_.ask(host, "/audit/" + url_escape(file.name), 10s,
-               [this, &file, host](const Result<std::string>& lines) {
-                 if (lines) return take(file, *lines);
-                 silent_.push_back(host);
-                 fetch(file);
-               });
+    for (const std::string& host : file.awaited) {
+      hosts_.ask(host, "/audit/" + url_escape(file.name), 10s, [this, &file, host](Result<std::string> copy) {
+        copy ? void(file.copies.emplace(host, std::move(*copy))) : silent_.push_back(host);
+        file.awaited.erase(host);
+        if (file.awaited.empty()) take(file);
+      });
+    }
   }
 
-  void take(const File& file, const std::string& text) {
+  void take(File& file) {
+    AuditLines compared = compare_copies(file.copies);
+    if (file.copies.empty() || !compared.whole) unreadable_.insert(file.name);
+    file.copies.clear();
+    for (const std::string& host : compared.damaged) damaged_.insert(fmt::format("{}:{}", host, file.name));
     std::map<uint64_t, Json> found;
-    std::istringstream lines(text);
-    for (std::string line; std::getline(lines, line);) {
-      Json in = parse_json(line).value_or(Json());
+    for (Json& in : compared.lines) {
       if (in.contains("at") && wanted(in)) {
         const uint64_t offset = in.at("at");
         in.erase("at");
@@ -116,8 +119,9 @@ class Reader {
   EveryHost& hosts_;
   const Options& options_;
   std::vector<std::string> silent_;
-  std::vector<File> files_;  // The latest first.
-  size_t unread_ = 0;
+  std::vector<File> files_;               // The latest first.
+  std::set<std::string> unreadable_;      // In part, or altogether.
+  std::set<std::string> damaged_;         // As HOST:FILE.
   std::multimap<int64_t, Json> actions_;  // By time.
 };
 
@@ -153,7 +157,11 @@ Result<> audit(Cli& cli, ApiClient& api, const Options& options) {
   for (const auto& [time, action] : reader.actions())
     cli.json() ? actions.push_back(action) : rows.push_back(row_of(action));
   const auto missing = reader.missing_from(named ? named->at("files") : Json::array());
-  cli.print({{"actions", std::move(actions)}, {"silent_hosts", reader.silent()}, {"missing_files", missing}},
+  cli.print({{"actions", std::move(actions)},
+             {"silent_hosts", reader.silent()},
+             {"missing_files", missing},
+             {"unreadable_files", reader.unreadable_files()},
+             {"damaged_copies", reader.damaged_copies()}},
             table(rows));
   if (!missing.empty())
     fmt::print(stderr, "keel: actions are missing: no host that answers has the trail's file {}\n",
@@ -161,7 +169,15 @@ Result<> audit(Cli& cli, ApiClient& api, const Options& options) {
   if (!reader.silent().empty())
     fmt::print(stderr, "keel: no answer from {}, so an action that only they recorded is missing\n",
                some_of(reader.silent()));
-  if (reader.unread_files() > 0 || (options.all && !missing.empty())) cli.set_exit(Exit::failed);
+  if (!reader.damaged_copies().empty())
+    fmt::print(stderr, "keel: damaged copies of the trail were passed over: {}\n",
+               some_of(reader.damaged_copies()));
+  if (!reader.unreadable_files().empty())
+    fmt::print(
+        stderr,
+        "keel: actions may be missing or wrong: too few sound copies of the trail's file {} can be read\n",
+        some_of(reader.unreadable_files()));
+  if (!reader.unreadable_files().empty() || (options.all && !missing.empty())) cli.set_exit(Exit::failed);
   return {};
 }
 

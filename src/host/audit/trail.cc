@@ -2,9 +2,11 @@
 
 #include <deque>
 
+#include "client/client.h"
 #include "client/errors.h"
 #include "host/api/deadline.h"
 #include "host/audit/action.h"
+#include "host/console/lines.h"
 
 namespace keel::host {
 namespace {
@@ -119,19 +121,26 @@ void AuditTrail::record(const ApiRoute& route, const Exchange& exchange, std::fu
   });
 }
 
-// A follower asks many times a second, and the trail is kept for good.
+// A follower asks many times a second, and the trail is kept for good. So a request is a part of a recorded
+// reading if that succeeded, and gave a cursor of the same VM. With a cursor, no other VM can be read.
 void AuditTrail::record_reader(const ApiRoute& route, const Exchange& exchange,
                                const std::function<void()>& serve) {
   const Identity& caller = exchange.request().caller;
-  const std::string reader = fmt::format("{} {} {}", caller.holder(), caller.serial, exchange.names().vm);
-  const auto is_old = [now = steady_now()](const auto& entry) { return now - entry.second > kOneReading; };
-  const auto known = readers_.find(reader);
-  if (exchange.parameter("after") && known != readers_.end() && !is_old(*known)) return serve();
+  const std::string certificate = fmt::format("{} {}", caller.holder(), caller.serial);
+  const Time now = steady_now();
+  const auto is_old = [now](const auto& entry) { return now - entry.second > kOneReading; };
+  if (const auto cursor = parse_cursor(exchange.parameter("after").value_or(""))) {
+    const auto known = readers_.find({certificate, cursor->first});
+    if (known != readers_.end() && !is_old(*known)) return serve();
+  }
   std::erase_if(readers_, is_old);
-  write(action_json(route, exchange), exchange, [this, reader, serve] {
-    readers_[reader] = steady_now();
-    serve();
+  exchange.when_answered([this, certificate, now](const HttpResponse& response) {
+    const auto given = response.headers.find(kCursorHeader);
+    if (given == response.headers.end()) return;
+    if (const auto cursor = parse_cursor(given->second))
+      services_.on_core([this, certificate, vm = cursor->first, now] { readers_[{certificate, vm}] = now; });
   });
+  write(action_json(route, exchange), exchange, serve);
 }
 
 void AuditTrail::write(Json action, const Exchange& exchange, const std::function<void()>& serve) {

@@ -23,8 +23,9 @@ class AuditTrail {
 
   const Services& services_;
   AuditCopies copies_;
-  std::shared_ptr<File> file_;           // The core thread's, as is the next.
-  std::map<std::string, Time> readers_;  // When each certificate's reading of each console was last recorded.
+  std::shared_ptr<File> file_;  // The core thread's, as is the next.
+  // When each certificate's reading of each console was last recorded.
+  std::map<std::pair<std::string, VmId>, Time> readers_;
 };
 
 }  // namespace keel::host

@@ -1,0 +1,58 @@
+#include "cli/audit_lines.h"
+
+#include <algorithm>
+
+namespace keel::cli {
+namespace {
+
+using Votes = std::map<std::string_view, int>;  // By a line's text, with its line break.
+
+bool is_line_at(uint64_t offset, const Json& line) {
+  const auto has = [&](std::initializer_list<const char*> fields) {
+    return std::ranges::all_of(fields, [&](const char* field) { return line.contains(field); });
+  };
+  if (has({"result_of", "status"})) return line.at("result_of").is_number_unsigned();
+  return has({"at", "time_ns", "by", "via", "action", "vm", "host", "parameters"}) &&
+         line.at("at") == offset && line.at("time_ns").is_number();
+}
+
+}  // namespace
+
+AuditLines compare_copies(const std::map<std::string, std::string>& copies) {
+  std::map<uint64_t, Votes> by_offset;
+  uint64_t length = 0;
+  for (const auto& [host, text] : copies) {
+    uint64_t start = 0;
+    for (size_t end = 0; (end = text.find('\n', start)) != std::string::npos; start = end + 1)
+      ++by_offset[start][std::string_view(text).substr(start, end + 1 - start)];
+    // A crash can leave the beginning of a line, which was never confirmed. No line has a zero byte.
+    length = std::max<uint64_t>(length, text.find('\0', start) == std::string::npos ? start : text.size());
+  }
+
+  AuditLines file;
+  uint64_t next = 0;
+  for (const auto& [offset, votes] : by_offset) {
+    if (offset < next) continue;
+    std::multimap<int, std::pair<std::string_view, Json>, std::greater<>> ranked;
+    for (const auto& [text, count] : votes) {
+      if (text.find('\0') != std::string_view::npos) continue;  // The parser would stop there, content.
+      Json line = parse_json(text).value_or(Json());
+      if (is_line_at(offset, line)) ranked.emplace(count, std::pair(text, std::move(line)));
+    }
+    if (ranked.empty()) continue;
+    auto& [text, line] = ranked.begin()->second;
+    const bool divided = ranked.count(ranked.begin()->first) > 1;
+    file.whole = file.whole && offset == next && !divided;
+    for (const auto& [host, copy] : copies) {
+      if (!divided && offset < copy.size() &&
+          !text.starts_with(std::string_view(copy).substr(offset, text.size())))
+        file.damaged.insert(host);
+    }
+    next = offset + text.size();
+    file.lines.push_back(std::move(line));
+  }
+  file.whole = file.whole && next >= length;
+  return file;
+}
+
+}  // namespace keel::cli
