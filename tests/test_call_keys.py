@@ -8,7 +8,7 @@ import test_http_outlets as outlets
 from harness import wait_for
 from https_receiver import BREAK, Gate, reconfigure, response
 from test_http_outlets import Relay
-from test_owed_swaps import acknowledge, owed
+from test_owed_swaps import acknowledge, owed, refusal
 from test_restart import keel
 
 c, program, receiver, relay = outlets.c, outlets.program, outlets.receiver, outlets.relay
@@ -148,3 +148,76 @@ def test_a_retry_of_a_redirected_call_gets_the_outcome_at_its_last_place(relay, 
 def test_a_redirected_call_never_gets_the_outcome_of_one_to_which_it_did_not_lead(relay):
     old, other = relay.moved(relay.place()), relay.place()
     assert [relay.call(place, key="k").status for place in (old, other, old)] == [308, 201, 422]
+
+
+@pytest.mark.parametrize("answer", [response(504), BREAK, response(201, bytes(outlets.MIB + 1)), None],
+                         ids=["5xx", "break", "too-large", "failover"])
+def test_a_call_in_doubt_stays_owed_while_nobody_has_read_of_it(c, relay, program, answer):
+    relay.restart("--restart", "on-failure")
+    relay.call_and_leave(relay.place(gate := Gate(answer or BREAK)))
+    gate.open() if answer else outlets.fail_over(c, relay.name)
+    relay.await_answers()
+    gate.open()
+    assert relay.call(relay.place(), "GET", "").status == 201  # So its kernel has taken the earlier answer.
+    assert outcomes(c, relay) == ["in_doubt"]
+    assert refusal(c, relay.name, program=program) == "swaps_owed"
+    relay.put(b'{"exit": 3}')
+    wait_for(lambda: owed(c, relay.name)["held"], "the next program to be held")
+    assert outcomes(c, relay) == ["in_doubt"]
+
+
+@pytest.mark.parametrize("resolved", [False, True])
+def test_a_retry_that_reads_of_the_doubt_is_owed_nothing(c, relay, resolved):
+    place = relay.place(BREAK)
+    for _ in range(3):
+        relay.call_and_leave(place, key="k")
+        relay.await_answers()
+    if resolved:
+        c.keel("vm", "calls", relay.name, "--resolve", relay.calls()[0]["id"], "--as", "sent")
+        relay.call_and_leave(place, key="k")
+    assert outcomes(c, relay) == ["made" if resolved else "in_doubt"]
+    assert relay.call(place, key="k").verdict == ((409, "already-made") if resolved else (504, "in-doubt"))
+    wait_for(lambda: not outcomes(c, relay), "the outcome to be consumed")
+    relay.restart()
+
+
+def test_a_call_that_was_paid_at_its_retry_is_among_those_read(c, relay):
+    place = relay.place(response(429), response(201))
+    assert relay.call(place, key="k", retries=True).status == 201
+    relay.put(b'{"exit": 3}')
+    listed = wait_for(lambda: c.keel("vm", "swaps", relay.name)["swaps"], "the list")
+    assert "made" in [debt["outcome"] for debt in listed]
+
+
+@pytest.mark.parametrize("by_next_program", [False, True])
+def test_the_id_of_a_refusal_does_not_acknowledge_its_paid_retry(c, relay, by_next_program):
+    relay.restart("--restart", "always", "--reconciles")
+    place = relay.place(response(429), response(201))
+    for tries in range(2):  # The second is given the stored 429.
+        relay.call_and_leave(place, key="k")
+        relay.await_answers()
+        if by_next_program and tries == 0:
+            crash(c, relay)
+    assert relay.call(relay.place(), "GET", "").status == 201  # So its kernel has taken that.
+    shown = owed(c, relay.name)
+    assert [debt["outcome"] for debt in shown["swaps"]] == ["answered"]
+    relay.call_and_leave(place, key="k")
+    wait_for(lambda: "made" in outcomes(c, relay), "the payment")
+    crash(c, relay)
+    c.keel("vm", "swaps", relay.name, acknowledge=shown["through"])
+    assert outcomes(c, relay) == ["made"]
+
+
+def test_a_retry_is_known_after_the_headers_that_vary_have_changed(c, receiver, program):
+    reconfigure(c, receiver.table("changing", 'varying_headers = ["X-Before"]'))
+    relay = Relay(c, program, "--outlet", "changing", receiver=receiver)
+    place = relay.place(response(201, b"first"), outlet="changing")
+    headers = {"Idempotency-Key": "k", "X-Before": "1", "X-After": "1"}
+    assert relay.call(place, headers=headers).body == "first"
+    for config in c.directory.glob("servers/*/keeld.toml"):
+        config.write_text(config.read_text().replace("X-Before", "X-After"))
+    reconfigure(c)
+    got = [relay.call(place, headers=headers | new).status
+           for new in ({}, {"X-After": "2"}, {"X-Before": "2"})]
+    assert (got, len(place.arrivals)) == ([201, 201, 422], 1)
+    keel(c, "vm", "delete", relay.name, "--accept-loss")

@@ -23,6 +23,7 @@ type order struct {
 	Raw                bool // The body is the whole request, whose response it never reads.
 	Keep               bool // Nor does it close that connection.
 	Follows            bool // Its client follows redirects.
+	Retries            bool // At once, after a 429.
 	Exit               int
 	Computes           bool // From now on, in the background.
 }
@@ -78,6 +79,11 @@ func relay(w http.ResponseWriter, r *http.Request) {
 		sender.CheckRedirect = nil
 	}
 	response := must(sender.Do(request))
+	for o.Retries && response.StatusCode == http.StatusTooManyRequests {
+		response.Body.Close()
+		request.Body = must(request.GetBody())
+		response = must(sender.Do(request))
+	}
 	defer response.Body.Close()
 	text := must(io.ReadAll(response.Body))
 	json.NewEncoder(w).Encode(map[string]any{"status": response.StatusCode, "headers": response.Header,

@@ -10,7 +10,7 @@ namespace keel {
 
 KEEL_VALUES(CallStage, CallStage::in_doubt, (0, open), (1, answered), (2, in_doubt));
 KEEL_VALUES(Effect, Effect::may_have_run, (0, may_have_run), (1, none), (2, ran));
-KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields), (4, origin), (5, follow_up));
+KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields), (4, origin), (5, follow_up), (6, left_out));
 KEEL_FIELDS(CallSender, (1, generation), (2, host), (400, reported));
 KEEL_FIELDS(Caller, (1, ticket), (2, replaces), (460, asks));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
@@ -19,7 +19,7 @@ KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key
             (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
             (406, replayed), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
-            (411, lacks_senders));
+            (411, lacks_senders), (430, is_outcome));
 
 namespace {
 
@@ -80,6 +80,11 @@ const Call* CallBook::with_ticket(uint64_t ticket) const {
   return found == index_.by_ticket.end() ? nullptr : find(found->second);
 }
 
+const Call* CallBook::last_asked_by(uint64_t ticket) const {
+  const auto found = index_.by_last_ticket.find(ticket);
+  return found == index_.by_last_ticket.end() ? nullptr : find(found->second);
+}
+
 const Call* CallBook::with_key(const std::string& outlet, const std::string& key) const {
   const auto found = index_.by_key.find({outlet, key});
   return found == index_.by_key.end() ? nullptr : find(found->second);
@@ -131,7 +136,7 @@ void CallBook::count(const Call& call, bool present) {
   const CallId id = call.id;
   add(index_.callers, call.callers.size());
   for (const Caller& caller : call.callers) set_entry(index_.by_ticket, caller.ticket, id, present);
-  if (call.ticket != 0) set_entry(index_.by_ticket, call.ticket, id, present);
+  if (call.ticket != 0) set_entry(index_.by_last_ticket, call.ticket, id, present);
   if (call.key_is_programs) set_entry(index_.by_key, {call.outlet, call.key}, id, present);
   if (call.debt != 0 && call.has_effect) set_entry(index_.by_debt, call.debt, id, present);
   if (call.debt != 0 && !call.has_effect)
@@ -142,7 +147,8 @@ void CallBook::count(const Call& call, bool present) {
     add(index_.in_doubt, 1);
     add(index_.doubts_by_outlet[call.outlet], 1);
   }
-  if (call.stage == CallStage::in_doubt || call.unattended)
+  const bool has_no_response = call.stage == CallStage::answered && call.status == 0;  // Unsent, or resolved.
+  if (call.stage == CallStage::in_doubt || (call.unattended && !has_no_response))
     set_member(index_.unheard, {call.digest, id}, present);
   if (call.stage != CallStage::answered) {
     Usage& usage = index_.unanswered[call.outlet];

@@ -59,6 +59,7 @@ struct Call {
   // Its id on the owed list (devices/debts.h), which no repeat changes. 0 once it is settled: nobody is owed
   // it any more. An answer of Keel's own has the id of the call that it speaks of, or else its request's.
   uint64_t debt = 0;
+  bool is_outcome = false;  // Such an answer is owed as a response is, if that call may have run.
   // Of the latest request for it.
   uint64_t ticket = 0;  // 0 once its program has ended.
   bool unattended = false;
@@ -89,7 +90,8 @@ class CallBook {
 
   const std::map<CallId, Call>& all() const { return index_.calls; }
   const Call* find(CallId id) const;
-  const Call* with_ticket(uint64_t ticket) const;
+  const Call* with_ticket(uint64_t ticket) const;  // Among its callers.
+  const Call* last_asked_by(uint64_t ticket) const;
   const Call* with_key(const std::string& outlet, const std::string& key) const;
   const Call* with_debt(uint64_t debt) const;
   bool has_refusal_for(uint64_t debt) const { return index_.refusals.contains(debt); }
@@ -130,7 +132,7 @@ class CallBook {
   };
   struct Index {
     std::map<CallId, Call> calls;
-    std::map<uint64_t, CallId> by_ticket;
+    std::map<uint64_t, CallId> by_ticket, by_last_ticket;
     std::map<std::pair<std::string, std::string>, CallId> by_key;
     std::map<uint64_t, CallId> by_debt;
     std::multiset<uint64_t> refusals;                                                      // Their debts.

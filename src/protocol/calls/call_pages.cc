@@ -32,7 +32,8 @@ struct KeyRecord {
   uint64_t digest = 0;
   uint32_t target_or_origin = 0;
   uint32_t all_fields = 0;
-  uint32_t status = 0;
+  uint32_t left_out : CallPrint::kLeftOutBits = 0;
+  uint32_t status : 32 - CallPrint::kLeftOutBits = 0;
   Seconds expiry{};
   Seconds first_allowed{};
   uint32_t clock_series = 0;
@@ -73,6 +74,7 @@ bool CallPages::add_key(const Call& call) {
   const KeyRecord record{call.digest,
                          call.print.origin != 0 ? call.print.origin : call.print.target,
                          call.print.all_fields,
+                         call.print.left_out,
                          call.status,
                          std::chrono::ceil<Seconds>(call.key_expiry),
                          std::chrono::floor<Seconds>(call.first_allowed),
@@ -87,7 +89,7 @@ std::optional<Call> CallPages::with_key(const std::string& outlet, const std::st
   if (!entry) return std::nullopt;
   const auto record = start_of<KeyRecord>(entry->value());
   if (record.expiry < clock()) return std::nullopt;
-  CallPrint print{.all_fields = record.all_fields};
+  CallPrint print{.all_fields = record.all_fields, .left_out = record.left_out};
   (record.target_or_origin % 2 == 1 ? print.target : print.origin) = record.target_or_origin;
   return Call{.outlet = outlet,
               .stage = CallStage::answered,

@@ -5,6 +5,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <numeric>
+#include <span>
 
 #include "base/hash.h"
 
@@ -32,6 +34,9 @@ constexpr auto kBalancersCookies = std::to_array<std::string_view>(
     {"awsalb", "awselb", "gclb", "gcilb", "arraffinity", "applicationgatewayaffinity", "bigipserver", "__cf",
      "_cfuvid", "serverid", "ingresscookie", "incap_ses", "nsc_"});
 
+constexpr uint32_t kLeftOutMask = (1U << CallPrint::kLeftOutBits) - 1;
+constexpr size_t kMostFieldsTried = 10;  // Each doubles the chance that sums agree by accident.
+
 // Without the parts that are new with each try.
 std::string lasting_value(const CallField& field) {
   const bool is_cookie = field.is("Cookie");
@@ -52,17 +57,52 @@ std::string lasting_value(const CallField& field) {
   return lasting;
 }
 
-bool is_compared(const CallField& field, const CallTerms& terms) {
+bool always_varies(const CallField& field) {
   const std::string words = '-' + boost::to_lower_copy(field.name) + '-';
   const auto is_it = [&](std::string_view name) { return field.is(name); };
   const auto is_in_it = [&](std::string_view word) { return words.find(word) != std::string::npos; };
-  return !is_it(terms.key_header) && std::ranges::none_of(terms.varying_headers, is_it) &&
-         std::ranges::none_of(kVaryingNames, is_it) && std::ranges::none_of(kVaryingWords, is_in_it) &&
-         !(field.is("Cookie") && lasting_value(field).empty());
+  return std::ranges::any_of(kVaryingNames, is_it) || std::ranges::any_of(kVaryingWords, is_in_it) ||
+         (field.is("Cookie") && lasting_value(field).empty());
 }
 
-uint32_t hash_of(const CallField& field) {
-  return static_cast<uint32_t>(hash64(lasting_value(field), hash64(boost::to_lower_copy(field.name))));
+uint32_t hash_of_name(const std::string& name) {
+  return static_cast<uint32_t>(hash64(boost::to_lower_copy(name)));
+}
+
+// The high half is its name's, so that later terms can be applied to it. Sums are of the low half.
+uint64_t hash_of(const CallField& field) {
+  const uint64_t name = hash_of_name(field.name);
+  return name << 32 | static_cast<uint32_t>(hash64(lasting_value(field), name));
+}
+
+bool is_left_out(uint64_t field, const CallTerms& terms) {
+  const auto is_it = [&](const std::string& name) { return hash_of_name(name) == field >> 32; };
+  return is_it(terms.key_header) || std::ranges::any_of(terms.varying_headers, is_it);
+}
+
+CallPrint summed(CallPrint print, const CallTerms& terms) {
+  print.all_fields = print.left_out = 0;
+  for (const uint64_t field : print.fields)
+    (is_left_out(field, terms) ? print.left_out : print.all_fields) += static_cast<uint32_t>(field);
+  print.left_out &= kLeftOutMask;
+  return print;
+}
+
+// A table has only the first one's sums, and not the terms that they were made under. So this looks for those
+// of the second one's fields that counted then. The rest must be as they were, or be left out now.
+bool could_have_sums_of(const CallPrint& first, std::vector<uint64_t> fields, const CallTerms& terms) {
+  const auto counted =
+      std::ranges::partition(fields, [&](uint64_t field) { return is_left_out(field, terms); });
+  const size_t left_out_now = std::min(fields.size() - counted.size(), kMostFieldsTried);
+  const auto whole = static_cast<uint32_t>(std::reduce(fields.begin(), fields.end()));
+  const uint32_t rest = whole - first.all_fields;
+  if (rest == 0 || (first.left_out != 0 && (rest & kLeftOutMask) == first.left_out)) return true;
+  std::vector<uint32_t> sums{0};
+  for (const uint64_t field : std::span(fields).first(left_out_now)) {
+    for (size_t count = sums.size(), i = 0; i < count; ++i)
+      sums.push_back(sums[i] + static_cast<uint32_t>(field));
+  }
+  return std::ranges::count(sums, rest) > 0;
 }
 
 }  // namespace
@@ -70,9 +110,9 @@ uint32_t hash_of(const CallField& field) {
 CallPrint print_of(const CallRequest& request, const CallTerms& terms) {
   CallPrint print{.target = static_cast<uint32_t>(hash64(request.target, hash64(request.method))) | 1};
   for (const CallField& field : request.fields) {
-    if (is_compared(field, terms)) print.all_fields += print.fields.emplace_back(hash_of(field));
+    if (!always_varies(field)) print.fields.push_back(hash_of(field));
   }
-  return print;
+  return summed(std::move(print), terms);
 }
 
 std::string difference(const CallPrint& first, bool has_same_digest, const CallRequest& request,
@@ -81,13 +121,16 @@ std::string difference(const CallPrint& first, bool has_same_digest, const CallR
   if (first.target == 0 && first.origin == 0) return "";
   const CallPrint second = print_of(request, terms);
   if (!has_same_digest) return second.target != first.target ? "another method or path" : "another body";
-  if (second.all_fields == first.all_fields) return "";
-  const auto is_new = [&](const CallField& field) {
-    return is_compared(field, terms) && std::ranges::count(first.fields, hash_of(field)) == 0;
-  };
-  const auto field = std::ranges::find_if(request.fields, is_new);
-  const bool knows_each = !first.fields.empty() || first.all_fields == 0;
-  return knows_each && field != request.fields.end() ? "another " + field->name : "other headers";
+  if (first.fields.empty() && (first.all_fields != 0 || first.left_out != 0))
+    return second.all_fields == first.all_fields || could_have_sums_of(first, second.fields, terms)
+               ? ""
+               : "other headers";
+  if (second.all_fields == summed(first, terms).all_fields) return "";
+  const auto field = std::ranges::find_if(request.fields, [&](const CallField& each) {
+    return !always_varies(each) && !is_left_out(hash_of(each), terms) &&
+           std::ranges::count(first.fields, hash_of(each)) == 0;
+  });
+  return field != request.fields.end() ? "another " + field->name : "other headers";
 }
 
 }  // namespace keel

@@ -7,20 +7,24 @@ namespace keel {
 
 // What is compared beside `digest_of`. That of a call made by a host of 0.5.0 is empty.
 struct CallPrint {
+  static constexpr int kLeftOutBits = 22;
+
   uint32_t target = 0;  // With the method. Always odd. A table keeps `origin` in its place, if there is one.
-  uint32_t all_fields = 0;
-  std::vector<uint32_t> fields;  // Each of those, unless the key has moved to a table.
+  uint32_t all_fields = 0;       // The sum of those that counted under the outlet's terms of the time,
+  uint32_t left_out = 0;         // and kLeftOutBits of the sum of those that the terms named.
+  std::vector<uint64_t> fields;  // Each of both kinds, unless the key has moved to a table.
   uint32_t origin =
       0;  // The `origin_of` the request that redirects have led here. Always even, and 0 for none.
   uint64_t follow_up = 0;  // If it was redirected itself, the digest of the request that would follow.
 };
 
-// It leaves out the fields that a library sets anew for each try, and those that the outlet names.
+// It leaves out the fields that a library sets anew for each try.
 CallPrint print_of(const CallRequest& request, const CallTerms& terms);
 
 inline uint32_t origin_of(uint64_t digest) { return static_cast<uint32_t>(digest) & ~1U; }
 
 // How the request differs from the first one with its key, such as "another body". Empty for a retry.
+// The terms may have changed since the first.
 std::string difference(const CallPrint& first, bool has_same_digest, const CallRequest& request,
                        const CallTerms& terms);
 

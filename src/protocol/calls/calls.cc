@@ -96,7 +96,8 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
   return std::ranges::all_of(epoch.calls, [&](const GuestCall& call) {
     return call.step != CallStep::made ||
            (++callers <= room && std::exchange(last_ticket, call.ticket) < call.ticket &&
-            book_.with_ticket(call.ticket) == nullptr && call.outlet < state.outlets.size() &&
+            book_.with_ticket(call.ticket) == nullptr && book_.last_asked_by(call.ticket) == nullptr &&
+            call.outlet < state.outlets.size() &&
             std::ranges::count(allowed, state.outlets[call.outlet]) > 0);
   });
 }
@@ -104,17 +105,17 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
 void Calls::hear(GuestCall news) {
   if (news.step == CallStep::made) return made(std::move(news));
   if (news.step == CallStep::wants) return hear_wish(news.ticket, WantedPart::unpack(news.serial));
-  const Call* known = book_.with_ticket(news.ticket);
-  if (known == nullptr || known->ticket != news.ticket) return;
+  const Call* known = book_.last_asked_by(news.ticket);
+  if (known == nullptr) return;
   Call call = *known;
   if (!call.has_effect) {
     if (news.step == CallStep::unattended) drop_read(call);
   } else if (news.step != CallStep::consumed) {
     call.unattended = news.step == CallStep::unattended;
     book_.put(std::move(call));
-  } else if (call.stage == CallStage::answered) {
+  } else if (call.stage != CallStage::open) {
     call.consumed = true;
-    file_answered(std::move(call));
+    call.stage == CallStage::answered ? file_answered(std::move(call)) : book_.put(std::move(call));
   }
 }
 
@@ -210,27 +211,39 @@ void Calls::refuse(const GuestCall& request, CallError error, std::string_view w
   refuse(request.ticket, request.serial != 0 ? debts_.note_call(request.serial) : 0, error, why);
 }
 
-// The answer is in the book like any other, since a later holder may have to give it.
+// Once the kernel has taken this answer, it has the request owed no more.
 void Calls::refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why) {
-  const Bytes response = error_response(error, why);
-  Call refusal{.id = next_id(),
-               .stage = CallStage::answered,
-               .has_effect = false,
-               .callers = {{ticket}},
-               .debt = debt};
-  deliver(refusal, {ticket}, 0, response);
-  book_.put(std::move(refusal), std::nullopt, std::string(response.view()));
+  answer_itself({.callers = {{ticket}}, .debt = debt}, error, why);
 }
 
-// Once the kernel has taken those answers, it has the call owed no more.
+void Calls::tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why) {
+  answer_itself({.callers = {{caller.ticket, caller.replaces}}, .debt = debt, .is_outcome = true}, error,
+                why);
+}
+
+// The answer is in the book like any other, since a later holder may have to give it.
+void Calls::answer_itself(Call answer, CallError error, std::string_view why) {
+  const Bytes response = error_response(error, why);
+  answer.id = next_id();
+  answer.stage = CallStage::answered;
+  answer.has_effect = false;
+  deliver(answer, answer.callers.front(), 0, response);
+  book_.put(std::move(answer), std::nullopt, std::string(response.view()));
+}
+
 void Calls::turn_callers_away(Call call, CallError error, std::string_view why) {
   const std::vector<Caller> callers = std::exchange(call.callers, {});
   const uint64_t debt = call.debt;
-  call.ticket = 0;
-  call.consumed = !callers.empty();
+  const bool is_outcome =
+      call.has_effect && (call.stage == CallStage::in_doubt || call.effect == Effect::ran);
+  if (!is_outcome) {
+    call.ticket = 0;
+    call.consumed = !callers.empty();
+  }
   close(call.id);
   book_.put(std::move(call));
-  for (const Caller& caller : callers) refuse(caller.ticket, debt, error, why);
+  for (const Caller& caller : callers)
+    is_outcome ? tell_outcome(caller, debt, error, why) : refuse(caller.ticket, debt, error, why);
 }
 
 // Its effect is known, though the service has given it no response.
@@ -247,7 +260,9 @@ void Calls::end_unsent(Call call, CallError error, std::string_view why) {
 
 // An empty response has no pieces.
 void Calls::deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response) {
-  const SwapVerdict verdict = call.has_effect ? verdict_of(status) : SwapVerdict::open;
+  SwapVerdict verdict = call.has_effect ? verdict_of(status) : SwapVerdict::open;
+  if (call.is_outcome)
+    verdict = outcome_of(call.debt).value_or(CallOutcome{.verdict = SwapVerdict::in_doubt}).verdict;
   const CallAnswer whole{
       .ticket = caller.ticket, .verdict = verdict, .replaces = caller.replaces, .piece = response};
   if (caller.asks && response.size() > kLargestUnasked) return offer(whole);

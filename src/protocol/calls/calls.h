@@ -7,7 +7,9 @@
 //   or to the same VM under the same number.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
 // - A call that has an effect stays in the book, with any unread response, while it is open, in doubt or
-// owed.
+//   owed.
+// - A call that may have run is owed until the program has read some answer about it, if only one of Keel's.
+// - An id on the owed list stands for one sending. What is sent after a refusal has another.
 // - A program's key belongs to one call at a time. Unless that call is known to have had no effect, the key
 //   then stays in the book or in pages for its lifetime, and no other request is sent under it.
 //
@@ -153,6 +155,8 @@ class Calls {
   void add(Call call, std::string request, bool key_is_free);
   void refuse(const GuestCall& request, CallError error, std::string_view why);
   void refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why);
+  void tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
+  void answer_itself(Call answer, CallError error, std::string_view why);
   void turn_callers_away(Call call, CallError error, std::string_view why);
   void end_unsent(Call call, CallError error, std::string_view why);
   void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response);

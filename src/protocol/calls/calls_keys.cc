@@ -23,7 +23,7 @@ std::string key_reused(const Call& first, std::string_view difference) {
 // A client that has followed a redirect begins again at the first place when it retries.
 bool led_to(const Call& first, const Call& call) {
   return first.print.origin != 0 && first.print.origin == origin_of(call.digest) &&
-         first.digest != call.digest && first.print.all_fields == call.print.all_fields;
+         first.digest != call.digest;
 }
 
 // Of a call that takes over the first one's key.
@@ -42,8 +42,8 @@ std::string Calls::already_made(const Call& first) {
 }
 
 std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
-  if (led_to(first, call)) return "";
-  return difference(first.print, first.digest == call.digest, request, terms_of(call.outlet));
+  return difference(first.print, first.digest == call.digest || led_to(first, call), request,
+                    terms_of(call.outlet));
 }
 
 void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCall news) {
@@ -64,15 +64,16 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   if (const std::string why = why_no_room(call); !why.empty())
     return call.effect == Effect::ran ? join(std::move(first), news) : refuse(news, CallError::not_sent, why);
   call.print.origin = origin_after(first, call);
-  if (difference.empty()) {  // It takes the first one's place, on the owed list too.
-    call.debt = first.debt;
+  // Its answer replaces the first one's, but under an id of its own: somebody may have been shown the
+  // refusal, and may yet acknowledge that.
+  if (difference.empty()) {
     call.key_in_pages = first.key_in_pages;
-    call.callers.front().replaces = first.ticket;
-    book_.erase(first.id);
-  } else {
-    first.key_is_programs = false;
-    file_answered(std::move(first));
+    call.callers.front().replaces = std::exchange(first.ticket, 0);
+    first.unattended = false;
+    first.consumed = true;
   }
+  first.key_is_programs = false;
+  file_answered(std::move(first));
   note_request(call, news.serial);
   add(std::move(call), std::move(news.request), true);
 }
@@ -99,13 +100,15 @@ void Calls::join(Call first, const GuestCall& repeat) {
   note_request(first, repeat.serial);
   const CallId id = first.id;
   const uint64_t debt = first.debt;
-  if (first.stage == CallStage::in_doubt)
-    return refuse(repeat.ticket, debt, CallError::in_doubt,
-                  fmt::format("call {} is in doubt: {}", to_string(id), first.why));
   const bool is_stored = first.stage == CallStage::answered;
-  if (is_stored && book_.response(id).empty() && first.paged_bytes == 0) {
-    refuse(repeat.ticket, debt, CallError::already_made, already_made(first));
-    return book_.put(std::move(first));
+  if (first.stage == CallStage::in_doubt ||
+      (is_stored && book_.response(id).empty() && first.paged_bytes == 0)) {
+    const Caller caller{repeat.ticket, std::exchange(first.ticket, repeat.ticket)};
+    first.unattended = first.consumed = false;
+    book_.put(first);
+    if (is_stored) return tell_outcome(caller, debt, CallError::already_made, already_made(first));
+    return tell_outcome(caller, debt, CallError::in_doubt,
+                        fmt::format("call {} is in doubt: {}", to_string(id), first.why));
   }
 
   const bool has_answer = is_stored || open_.at(id).state == Open::State::answered;

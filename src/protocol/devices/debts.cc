@@ -1,5 +1,7 @@
 #include "protocol/devices/debts.h"
 
+#include <ranges>
+
 #include "base/protobuf.h"
 #include "protocol/devices/releases.h"
 #include "protocol/ports/consumed.h"
@@ -262,7 +264,7 @@ std::vector<Debt> Debts::read_by_present(const Owing& owing, const std::vector<D
       read.push_back(rest);
     }
   }
-  // A swap or a call that was asked for twice is listed once.
+  // A swap or a call that was asked for twice is listed once, with the last answer that was read.
   std::set<uint64_t> calls = listed_calls_;
   std::set<std::pair<std::string, std::optional<uint64_t>>> numbers;
   const auto is_first = [&](const Debt& debt) {
@@ -270,7 +272,7 @@ std::vector<Debt> Debts::read_by_present(const Owing& owing, const std::vector<D
     return numbers.emplace(debt.outlet, debt.number).second && of_its_call;
   };
   std::ranges::for_each(owed, is_first);
-  for (auto& [id, debt] : by_id) {
+  for (auto& [id, debt] : std::views::reverse(by_id)) {
     if (is_first(debt)) read.push_back(std::move(debt));
   }
   std::ranges::sort(read, {}, &Debt::id);

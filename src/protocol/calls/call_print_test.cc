@@ -1,0 +1,27 @@
+#include "protocol/calls/call_print.h"
+
+#include <gtest/gtest.h>
+
+namespace keel {
+namespace {
+
+CallRequest with(const char* a, const char* b, const char* c) {
+  return {"POST", "/pay", {{"A", a}, {"B", b}, {"C", c}}};
+}
+
+TEST(CallPrint, KnowsARetryByItsSumsAloneAfterTheTermsHaveChanged) {
+  CallPrint first = print_of(with("1", "1", "1"), {.varying_headers = {"A"}});
+  first.fields.clear();
+  const auto is_retry = [&](const CallRequest& request, std::vector<std::string> varying) {
+    return difference(first, true, request, {.varying_headers = std::move(varying)}).empty();
+  };
+  EXPECT_TRUE(is_retry(with("1", "1", "1"), {}));
+  EXPECT_TRUE(is_retry(with("1", "1", "1"), {"B"}));
+  EXPECT_TRUE(is_retry(with("2", "1", "1"), {"A"}));
+  EXPECT_TRUE(is_retry(with("2", "1", "1"), {"A", "B"}));
+  EXPECT_FALSE(is_retry(with("2", "1", "1"), {}));
+  EXPECT_FALSE(is_retry(with("1", "1", "2"), {"A", "B"}));
+}
+
+}  // namespace
+}  // namespace keel
