@@ -65,6 +65,11 @@ def test_a_server_does_not_complete_the_response_of_a_script_that_crashed(cluste
     assert b"no-response" in workers(cluster, root, "Threading").put(b"x", path="/script").body
 
 
+def test_a_server_does_not_complete_the_response_of_a_script_that_it_has_just_killed(cluster, root):
+    service = workers(cluster, root, "Threading")
+    assert all(b"no-response" in service.put(b"x", path="/overrun").body for _ in range(3))
+
+
 def test_a_service_that_answers_first_still_gets_its_whole_request(cluster, root):
     service = workers(cluster, root, "Threading", "--expose", "shop.example")
     assert ask(cluster, "shop.example", "/early", b"x" * 1000000).status == 200

@@ -63,6 +63,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
             os.abort()
         os.wait()
 
+    def overrun(self):
+        self.body()
+        begun, says_so = os.pipe()
+        if (child := os.fork()) == 0:
+            self.answer("some rows")
+            os.write(says_so, b"x")
+            signal.pause()
+        os.read(begun, 1)
+        os.kill(child, signal.SIGKILL)
+
     def early(self):
         self.send_header("Content-Length", 0)
         self.end_headers()

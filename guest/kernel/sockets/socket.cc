@@ -268,7 +268,13 @@ int64_t Socket::shutdown(int how) {
   const bool unconnected = local.family != AF_UNIX && (!connected() || finished_);
   read_shut_ |= reads;
   write_shut_ |= writes;
-  if (writes && writer_failed_ && !sent_end_ && peer_ != nullptr && peer_->on_accept != nullptr) {
+  // A process that has been killed closes its descriptors only at its next turn.
+  const auto is_dying_writer = [this](const auto& entry) {
+    const Process& process = *entry.second;
+    return process.fatal_signal != 0 && process.serial == last_writer_ && process.descriptors.has(this);
+  };
+  if (writes && !sent_end_ && peer_ != nullptr && peer_->on_accept != nullptr &&
+      (writer_failed_ || std::ranges::any_of(all_processes(), is_dying_writer))) {
     peer_->peer_aborted_ = true;  // As at a close.
     reset_connection();
   } else if (is_tcp()) {

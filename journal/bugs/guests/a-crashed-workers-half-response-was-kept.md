@@ -11,3 +11,7 @@ The first process's exit completes no response that another process has open. Co
 **Cost.** A worker that writes a whole response with no length, and then fails without closing it, gives `no-response`.
 
 **Test.** `test_half_a_response_does_not_pass_for_a_whole_one`.
+
+**What the first fix missed.** A later tester (a model) had a server kill the writer and shut the connection down at once, and got `amount=125` for
+`amount=125000`. A killed process closes its descriptors only at its next turn. The shutdown now also asks whether the writer has been sent a fatal signal.
+Test: `test_a_server_does_not_complete_the_response_of_a_script_that_it_has_just_killed`.
