@@ -3,7 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
 
@@ -11,6 +11,7 @@ from cashier import Cashier, root  # noqa: F401
 from harness import wait_for
 from https_receiver import Gate, Receiver, reconfigure, response
 from test_apply import write_vms
+from test_calls import connect, dropping
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
 from test_waiting_work import stalled_bank
@@ -240,3 +241,24 @@ def test_the_grace_stands_still_for_a_callee_that_waits_for_its_bank(c, root):  
         till.await_console("closing")
         time.sleep(8)  # The grace, and the 5 s for which a program that is owed outcomes is spared.
     assert (restart.result().returncode, till.booked()) == (0, ["alice"])
+
+
+def delete_in_doubt(c):
+    """The lease store dies between a delete's read and its write. Gives the primary of the VM, counter."""
+    primary = c.create_vm("counter", guest="counter")["primary"]
+    assert c.send("counter", "count") == "1"
+    writes = f"ip daddr {c.ip(c.lease_members[0])} ip length > 550"  # Reads are shorter.
+    with closing(connect(c, primary)) as link, dropping("writes", writes):
+        link.request("DELETE", "/v1/vms/counter")
+        assert link.getresponse().status >= 500
+        c.dev("kill", "lease-store")
+    return primary
+
+
+@pytest.mark.network_faults
+def test_a_vm_whose_delete_is_in_doubt_says_so_and_goes_on_with_the_lease_store(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1)
+    primary = delete_in_doubt(c)
+    c.wait_for_vm("counter", lambda vm: vm["state"] == "paused" and "a delete" in vm["reason"], via=[primary])
+    c.dev("heal")
+    assert c.send("counter", "count") == "2"

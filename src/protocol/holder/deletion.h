@@ -28,6 +28,7 @@ class Deletion {
   void add(Change change, Callback<VmRecord> done);  // `change` gives the deleted goal, or else refuses.
   void advance(bool handing_over);
   bool stops_guest() const { return stage_ != Stage::finishing && !is_over(); }
+  bool awaits_store() const { return stage_ == Stage::deleting || stage_ == Stage::undoing; }
   bool is_over() const { return stage_ == Stage::over; }
 
  private:

@@ -507,6 +507,8 @@ void Primary::describe(VmStatus& status) const {
     return set(VmState::running,
                trouble_of(status.stuck_requests, streams_.trouble(), calls_->trouble(), why_requests_wait()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
+  if (deletion_ && deletion_->awaits_store())
+    return set(VmState::paused, "the lease store has yet to say whether a delete of it took effect");
   if (restart_ && restart_->pauses_old_program())
     return set(VmState::starting, "its old program is paused for the new one's rehearsal");
   if (!replicated()) return set(VmState::starting, "making its three replicas");
