@@ -3,12 +3,13 @@
 import gzip
 import ssl
 import subprocess
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import test_http_outlets as outlets
 import test_vm_outlets as vm_outlets
 from harness import wait_for
-from https_receiver import Cut, Gate, Receiver, make_certificate, reconfigure, response
+from https_receiver import TOKEN, Cut, Gate, Receiver, make_certificate, reconfigure, response
 from test_http_outlets import MIB, Relay
 from test_restart import REFUSED, keel
 
@@ -62,6 +63,21 @@ def test_no_part_of_a_configured_header_reaches_the_program(c, receiver, program
     got = relay.call(relay.place(quote, outlet="quoting"))
     assert got.body == "********** ********** ************ application/json harbourline"
     keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_a_response_that_is_compressed_unasked_carries_no_credential(relay):
+    text = f"bad: {TOKEN}".encode()
+    packed = gzip.compress(text)
+    chunked = b"HTTP/1.1 403 No\r\nTransfer-Encoding: gzip, chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"
+    for answer in (response(403, packed, "Content-Encoding: GZIP"), chunked % (len(packed), packed),
+                   response(403, gzip.compress(packed), "Content-Encoding: gzip, gzip"),
+                   response(403, text, "Content-Encoding: none")):
+        got = relay.call(relay.place(answer))
+        assert (got.verdict, got.body) == ((403,), "bad: " + "*" * len(TOKEN))
+    for answer in (response(200, zlib.compress(text), "Content-Encoding: deflate"),
+                   response(200, gzip.compress(bytes(MIB + 1)), "Content-Encoding: gzip")):
+        got = relay.call(relay.place(answer), "GET", "")
+        assert got.verdict == (502, "too-large") and "compressed" in got.body
 
 
 def test_a_waiting_call_is_refused_when_its_outlet_changes_its_kind(c, receiver, program):

@@ -123,7 +123,7 @@ class HttpsOutlet::Pool {
     // If the write fails, so does the read, after any early answer that explains why.
     connection->writer.send(head, std::move(errand.request.body), [](const Result<>&) {});
     busy_.splice(busy_.end(), idle_, connection);
-    connection->reader.emplace(errand.request.method == "HEAD");
+    connection->reader.emplace(errand.request.method == "HEAD", !service_->credentials.empty());
     connection->target = std::move(errand.request.target);
     connection->done = std::move(errand.done);
     const Duration timeout = service_->config.timeout;

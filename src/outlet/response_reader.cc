@@ -1,11 +1,13 @@
 #include "outlet/response_reader.h"
 
 #include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/rfc7230.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <charconv>
 #include <ctime>
 #include <optional>
 
+#include "files/compression.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/limits.h"
 
@@ -35,6 +37,32 @@ Duration retry_after(const Response& response) {
   return std::clamp(std::chrono::seconds(seconds), 0s, kLongestRetryAfter);
 }
 
+// Some services name a character set or `none` there, so only IANA's names count.
+size_t compressions_of(const Response& response) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"br", "compress", "dcb", "dcz", "deflate", "gzip", "x-compress", "x-gzip", "zstd"});
+  size_t count = 0;
+  for (const auto& field : response) {
+    if (field.name() != http::field::content_encoding && field.name() != http::field::transfer_encoding)
+      continue;
+    for (const auto& coding : http::token_list(field.value()))
+      count += std::ranges::count_if(
+          kNames, [&](std::string_view name) { return boost::beast::iequals(coding, name); });
+  }
+  return count;
+}
+
+Result<> unpack(Response& response) {
+  for (size_t left = compressions_of(response); left > 0 && !response.body().empty(); --left) {
+    Result<std::string> body = files::decompress(response.body(), limits::kCallBody);
+    if (!body) return pass_on(body);
+    if (*body == response.body()) return fail(Errc::invalid, "is compressed, and not with gzip or zstd");
+    response.body() = std::move(*body);
+    response.erase(http::field::content_encoding);
+  }
+  return {};
+}
+
 // A response without a body keeps the length that a GET would have got.
 std::string text_of(const Response& response, bool bodiless) {
   std::string text =
@@ -59,13 +87,19 @@ struct ResponseReader::State {
     parser->skip(head_only);
   }
 
-  Attempt result(boost::beast::error_code error) const {
-    const Response& response = parser->get();
+  Attempt result(boost::beast::error_code error) {
+    Response& response = parser->get();
     if (parser->is_header_done() && response.result_int() < 100) error = http::error::bad_status;
     if (error == http::error::body_limit)
       return {.delivery = Delivery::answered, .status = response.result_int()};
     if (error) return {Delivery::unknown, "the service's response cannot be read: " + error.message()};
     const uint32_t status = response.result_int();
+    if (const Result<> plain = unpacks ? unpack(response) : Result<>(); !plain) {
+      return {Delivery::answered,
+              fmt::format("the service answered with the status {}, but its response {}", status,
+                          plain.error().message),
+              status};
+    }
     return {.delivery = Delivery::answered,
             .status = status,
             .response = Bytes(text_of(response, head_only || status == 204 || status == 304)),
@@ -73,17 +107,20 @@ struct ResponseReader::State {
   }
 
   bool head_only = false;
+  bool unpacks = false;
   std::optional<http::response_parser<http::string_body>> parser;
   std::string unparsed;
   size_t head_bytes = 0;
 };
 
-ResponseReader::ResponseReader(bool head_only) : state_(new State{head_only}) { state_->begin(); }
+ResponseReader::ResponseReader(bool head_only, bool unpacks) : state_(new State{head_only, unpacks}) {
+  state_->begin();
+}
 
 ResponseReader::~ResponseReader() = default;
 
 Attempt ResponseReader::add(std::string_view bytes) {
-  auto& [head_only, parser, unparsed, head_bytes] = *state_;
+  auto& [head_only, unpacks, parser, unparsed, head_bytes] = *state_;
   std::string_view rest = unparsed += bytes;
   boost::beast::error_code error;
   while (!rest.empty() && !error && !parser->is_done()) {

@@ -9,7 +9,8 @@ namespace keel {
 
 class ResponseReader {
  public:
-  explicit ResponseReader(bool head_only);
+  // With `unpacks`, no body passes that is compressed, since nobody could find a credential in it.
+  explicit ResponseReader(bool head_only, bool unpacks = false);
   ~ResponseReader();
 
   // Each gives a pending attempt until the response is whole, too large or broken.

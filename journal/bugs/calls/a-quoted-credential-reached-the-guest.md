@@ -13,3 +13,6 @@ Found by a tester (a model), with `a-gzipped-response-gives-the-guest-the-creden
 **Tests.** `test_no_part_of_a_configured_header_reaches_the_program`.
 
 **What the first fix missed.** A second tester (a model) found this. Any header's first word was taken for a scheme. Now only that of `Authorization` is.
+
+A developer (a model) then found that a service which compresses unasked still got a credential through. Such a body is now unpacked first if it has gzip
+or zstd. Otherwise it is withheld, which leaves a payment in doubt. Test: `test_a_response_that_is_compressed_unasked_carries_no_credential`.

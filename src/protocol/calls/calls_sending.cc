@@ -298,8 +298,11 @@ void Calls::answer(const Call& call, Effect effect) {
   }
   open.effect = effect;
   if (last.response.empty()) {
-    const std::string why = fmt::format(
-        "the service answered with the status {}, but its response is over the limit", last.status);
+    const std::string why =
+        !last.why.empty()
+            ? last.why
+            : fmt::format("the service answered with the status {}, but its response is over the limit",
+                          last.status);
     if (call.has_effect) return doubt(call, why, CallError::too_large);
     last.response = error_response(CallError::too_large, why);
   }
