@@ -14,7 +14,7 @@ keel_library(keel_protocol
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
           holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
           program/places.cc holder/primary_admission.cc holder/primary_rollout.cc program/rollout_mark.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
-          holder/activity.cc program/secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
+          holder/activity.cc program/secrets.cc program/text_search.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           devices/work.cc devices/past_restarts.cc
           devices/debts.cc devices/extensions.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
           devices/debt_list.cc devices/debt_repeats.cc          calls/long_polls.cc holder/call_ring.cc holder/deletion.cc holder/restart_turns.cc node/node_asking.cc
@@ -34,6 +34,6 @@ keel_test(protocol_test
           devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
           records/place_test.cc holder/succession_test.cc
-          calls/call_book_test.cc calls/call_print_test.cc calls/call_text_test.cc
+          calls/call_book_test.cc calls/call_print_test.cc calls/call_text_test.cc program/secrets_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

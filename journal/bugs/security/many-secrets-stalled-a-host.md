@@ -9,3 +9,7 @@ Found by the tester `access`, a model. Case: `many-secrets-stall-the-host`.
 **Fix.** `Secrets` is built once for each machine, and makes one pass over a text with a binary search at each byte.
 
 **Test.** `test_many_secrets_do_not_slow_a_vms_swaps` in `tests/test_restart_ends.py`.
+
+**What the first fix missed.** A later tester (a model) found that each reply was still searched once for each secret, so large replies of a VM with 1,500
+caused failovers. A binary search at each byte would still be slow for a reply full of one letter. All searches now use one Aho-Corasick automaton,
+which takes about 30 bytes for each byte of the secrets. Test: `test_large_replies_of_a_vm_with_many_secrets_cause_no_failover` in tests/test_secrets.py.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/protobuf.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 
@@ -17,15 +18,23 @@ std::string key_of(const Debt& debt) { return fmt::format("{:016x}", debt.id); }
 
 }  // namespace
 
-void DebtList::recall() {
-  const Extensions& all = journal_.state().extensions;
-  entries_.clear();
-  for (const auto& [key, value] :
-       std::ranges::subrange(all.lower_bound({kind_, ""}), all.lower_bound({kind_ + 1, ""}))) {
-    if (Result<Debt> debt = protobuf::decode<Debt>(Bytes(std::string(value))))
-      entries_.push_back(std::move(*debt));
-  }
+void Debt::hide(const Secrets& secrets) {
+  key = has_cut_key() ? secrets.hide_in_cut(key) : secrets.hide(key);
+  value = has_cut_value() ? secrets.hide_in_cut(value) : secrets.hide(value);
 }
+
+std::deque<Debt> debts_in(const DeviceState& state, extension::Kind kind) {
+  const Extensions& all = state.extensions;
+  std::deque<Debt> debts;
+  for (const auto& [key, value] :
+       std::ranges::subrange(all.lower_bound({kind, ""}), all.lower_bound({kind + 1, ""}))) {
+    if (Result<Debt> debt = protobuf::decode<Debt>(Bytes(std::string(value))))
+      debts.push_back(std::move(*debt));
+  }
+  return debts;
+}
+
+void DebtList::recall() { entries_ = debts_in(journal_.state(), kind_); }
 
 void DebtList::append(std::vector<Debt> debts) {
   for (Debt& debt : debts) record(entries_.emplace_back(std::move(debt)));

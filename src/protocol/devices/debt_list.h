@@ -8,6 +8,8 @@
 
 namespace keel {
 
+class Secrets;
+
 struct Debt {
   uint64_t id = 0;
   std::string outlet;
@@ -24,7 +26,12 @@ struct Debt {
 
   uint64_t call() const { return repeats != 0 ? repeats : id; }
   uint64_t swaps() const { return std::max<uint64_t>(count, 1); }
+  bool has_cut_key() const { return swap == 0 && key.size() >= limits::kKey; }  // A call's method and path.
+  bool has_cut_value() const { return value_size > kOwedValueBytes; }
+  void hide(const Secrets& secrets);
 };
+
+std::deque<Debt> debts_in(const DeviceState& state, extension::Kind kind);
 
 class DebtList {
  public:

@@ -236,7 +236,7 @@ std::vector<SwapVerdict> Debts::verdicts() const {
   return all;
 }
 
-// Nothing reads these but people, so their secrets are hidden for good, the start of one that was cut too.
+// Nothing reads these but people, so their secrets are hidden for good.
 std::vector<Debt> Debts::read_by_present(const Owing& owing, const std::vector<Debt>& owed) const {
   if (!owing.list) return {};
   const Secrets secrets(state());
@@ -244,10 +244,7 @@ std::vector<Debt> Debts::read_by_present(const Owing& owing, const std::vector<D
   for (const OwedSwap& swap : owing.list->consumed) {
     std::optional<Debt> debt = entry_for(swap, owing);
     if (!debt) continue;
-    for (std::string* text : {&debt->key, &debt->value}) {
-      Secrets::Unfinished cut;
-      *text = secrets.hide_next(cut, *text, text->size() < kOwedValueBytes);
-    }
+    debt->hide(secrets);
     by_id.emplace(debt->id, std::move(*debt));
   }
   std::vector<Debt> read;

@@ -94,9 +94,8 @@ void Primary::answer_inquiries(const Owing& owing) {
     }
     if (report) {
       const Secrets secrets(journal_.state());
-      for (std::vector<Debt>* debts : {&report->ended, &report->present}) {
-        for (Debt& debt : *debts)
-          std::tie(debt.key, debt.value) = std::pair(secrets.hide(debt.key), secrets.hide(debt.value));
+      for (std::vector<Debt>* debts : {&report->ended, &report->read, &report->present}) {
+        for (Debt& debt : *debts) debt.hide(secrets);
       }
     }
     commit_change(

@@ -106,14 +106,15 @@ void ProgramTrial::on_epoch(Epoch epoch) {
   ++run_.epochs;
   run_.bytes += epoch.changes.size();
   // Before it is cut short, which could leave part of a secret.
-  run_.last_words = std::string(last_words_of(secrets_.hide(run_.last_words + epoch.console)));
+  const std::string printed = secrets_.hide_next(run_.unfinished, epoch.console, epoch.exit.has_value());
+  run_.last_words = std::string(last_words_of(run_.last_words + printed));
   if (const auto verdict = run_.probed ? judge_probe(epoch) : std::nullopt) return decide_and_wake(*verdict);
   if (epoch.exit) {
     const std::string why = run_.awaits_files ? to_string(*epoch.exit) + " before it was up"
                                               : why_not_up(program_.program, *epoch.exit);
     return decide_and_wake(why.empty() ? Verdict() : failure(why));
   }
-  if (commit_) commit_(changes_to(Space::disk, epoch.changes.view()), secrets_.hide(epoch.console));
+  if (commit_) commit_(changes_to(Space::disk, epoch.changes.view()), printed);
   if (epoch.switching) run_.waiting_since.reset();
   if (run_.awaits_files && epoch.root_laid) {
     run_.awaits_files = false;

@@ -71,6 +71,7 @@ class ProgramTrial {
     uint64_t bytes = 0;
     std::map<uint32_t, uint64_t> swaps;  // How many it has been answered, by outlet.
     std::string last_words;
+    Secrets::Unfinished unfinished;
   };
 
   Machines& machines_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/protobuf.h"
+#include "protocol/devices/debt_list.h"
 #include "protocol/devices/releases.h"
 
 namespace keel {
@@ -23,6 +24,9 @@ using Values = std::vector<std::string>;
 
 constexpr size_t kAsterisks = 8;
 constexpr size_t kMostRetiredBytes = 128 * KiB;
+
+// A program may end as it prints one. But a whole text can also end with a few of its bytes by chance.
+size_t least_hidden_start(bool is_cut) { return is_cut ? 1 : 16; }
 
 void add_values(Values& values, const Environment& environment) {
   for (auto& [name, value] : secrets_in(environment)) values.push_back(std::move(value));
@@ -54,81 +58,74 @@ std::map<std::string, std::string> secrets_in(const Environment& environment) {
   return secrets;
 }
 
-Secrets::Secrets(const DeviceState& state, const Environment& more) : values_(retired_in(state)) {
-  add_values(values_, more);
-  if (state.program) add_values(values_, state.program->environment);
-  if (const auto previous = releases_in(state).previous) add_values(values_, previous->program.environment);
-  std::erase(values_, "");
-  std::ranges::sort(values_);
-  for (const std::string& value : values_) first_bytes_.set(static_cast<uint8_t>(value.front()));
-  std::ranges::copy_if(values_, std::back_inserter(unquoted_), [&](const std::string& value) {
-    return !state.extensions.contains(quotation_of(value));
-  });
+Secrets::Secrets(const DeviceState& state, const Environment& more) {
+  Values values = retired_in(state);
+  add_values(values, more);
+  if (state.program) add_values(values, state.program->environment);
+  if (const auto previous = releases_in(state).previous) add_values(values, previous->program.environment);
+  search_ = TextSearch(std::move(values));
+  for (const std::string& value : search_.values())
+    quoted_.push_back(state.extensions.contains(quotation_of(value)));
 }
 
 void Secrets::note_quoted(Journal& journal, std::string_view reply) {
-  std::erase_if(unquoted_, [&](const std::string& value) {
-    if (reply.find(value) == std::string_view::npos) return false;
-    auto [kind, key] = quotation_of(value);
+  search_.scan(reply, [&](size_t place, size_t) {
+    if (quoted_[place]) return;
+    quoted_[place] = true;
+    auto [kind, key] = quotation_of(search_.values()[place]);
     journal.record(device::Extension{kind, std::move(key), protobuf::encode(QuotedSecret{true})});
-    return true;
   });
-}
-
-// A value that begins the text also begins the last one that does not sort after it.
-size_t Secrets::longest_at_start(std::string_view text) const {
-  for (auto after = values_.end(); !text.empty();) {
-    after = std::upper_bound(values_.begin(), after, text);
-    if (after == values_.begin()) break;
-    const std::string& value = *--after;
-    if (text.starts_with(value)) return value.size();
-    text = text.substr(0, std::ranges::mismatch(text, value).in1 - text.begin());
-  }
-  return 0;
-}
-
-bool Secrets::is_start_of_one(std::string_view text) const {
-  const auto longer = std::upper_bound(values_.begin(), values_.end(), text);
-  return longer != values_.end() && longer->starts_with(text);
 }
 
 std::string Secrets::hide(std::string_view text) const {
   Unfinished none;
-  return hide_next(none, text, true);
+  return hide_part(none, text, End::whole);
+}
+
+std::string Secrets::hide_in_cut(std::string_view text) const {
+  Unfinished none;
+  return hide_part(none, text, End::cut);
 }
 
 std::string Secrets::hide_next(Unfinished& unfinished, std::string_view part, bool last) const {
-  auto [joined, hidden_until] =
-      std::exchange(unfinished, {});  // One may begin inside another, and reach past it.
-  const std::string_view text = joined.empty() ? part : joined.append(part);
-  std::string shown;
-  size_t shown_until = 0;
-  const auto show = [&, &hidden_until = hidden_until](size_t end) {
-    const size_t start = std::max<size_t>(std::exchange(shown_until, end), hidden_until);
-    if (start < end) shown += text.substr(start, end - start);
+  return hide_part(unfinished, part, last ? End::whole : End::goes_on);
+}
+
+std::string Secrets::hide_part(Unfinished& unfinished, std::string_view part, End end) const {
+  Unfinished before = std::exchange(unfinished, {});
+  const std::string_view text = before.text.empty() ? part : before.text.append(part);
+  // From where to where. One may begin inside another and reach past it, but none lies within another.
+  std::vector<std::pair<size_t, size_t>> spans;
+  const auto add = [&](size_t from, size_t to) {
+    while (!spans.empty() && spans.back().first >= from) spans.pop_back();
+    spans.emplace_back(from, to);
   };
-  for (size_t at = 0; !values_.empty() && at < text.size(); ++at) {
-    if (!first_bytes_[static_cast<uint8_t>(text[at])]) continue;
-    if (!last && is_start_of_one(text.substr(at))) {
-      show(at);
-      unfinished = {std::string(text.substr(at)), std::max<size_t>(hidden_until, at) - at};
-      return shown;
-    }
-    const size_t size = longest_at_start(text.substr(at));
-    if (size == 0) continue;
-    show(at);
-    if (at >= hidden_until) shown.append(std::min(size, kAsterisks), '*');
-    hidden_until = std::max<size_t>(hidden_until, at + size);
+  const size_t tail =
+      search_.scan(text, [&](size_t place, size_t to) { add(to - search_.values()[place].size(), to); }).size;
+  const size_t decided = text.size() - (end == End::goes_on ? tail : 0);
+  if (end != End::goes_on && tail >= least_hidden_start(end == End::cut))
+    add(text.size() - tail, text.size());
+
+  std::string shown;
+  size_t done = before.hidden;
+  for (const auto& [from, to] : spans) {
+    if (from >= decided) break;
+    if (from >= done)
+      shown.append(text.substr(done, from - done)).append(std::min(to - from, kAsterisks), '*');
+    done = std::max(done, to);
   }
-  show(text.size());
+  if (done < decided) shown += text.substr(done, decided - done);
+  if (decided < text.size())
+    unfinished = {std::string(text.substr(decided)), std::max(done, decided) - decided};
   return shown;
 }
 
-std::set<std::string> Secrets::found_in(std::string_view text) const {
+std::set<std::string> Secrets::found_in(std::string_view text, bool is_cut) const {
+  std::set<size_t> places;
+  const TextSearch::Tail tail = search_.scan(text, [&](size_t place, size_t) { places.insert(place); });
   std::set<std::string> found;
-  for (; !text.empty(); text.remove_prefix(1)) {
-    if (const size_t size = longest_at_start(text)) found.emplace(text.substr(0, size));
-  }
+  for (const size_t place : places) found.insert(search_.values()[place]);
+  if (tail.size >= least_hidden_start(is_cut)) found.emplace(tail.value);
   return found;
 }
 
@@ -144,7 +141,18 @@ std::optional<device::Extension> retire_secrets(const DeviceState& state) {
       if (reply.text) quoted.merge(all.found_in(*reply.text));
     });
     for (const auto& [name, value] : state.extensions) {
-      if (name.first == extension::kDebt) quoted.merge(all.found_in(value));
+      if (name.first == extension::kCall || name.first == extension::kCallRequest)
+        quoted.merge(all.found_in(value));
+    }
+    for (const Debt& debt : debts_in(state, extension::kDebt)) {
+      quoted.merge(all.found_in(debt.key, debt.has_cut_key()));
+      quoted.merge(all.found_in(debt.value, debt.has_cut_value()));
+    }
+    for (const auto& [outlet, stream] : state.streams) {
+      for (const SwapRequest& swap : stream.swaps) {
+        quoted.merge(all.found_in(swap.key));
+        quoted.merge(all.found_in(swap.value));
+      }
     }
     for (const std::string& value : before) {
       if (state.extensions.contains(quotation_of(value))) quoted.insert(value);

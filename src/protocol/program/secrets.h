@@ -1,12 +1,12 @@
 // A secret is a variable of the program whose value Keel never shows.
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <set>
 
 #include "protocol/devices/journal.h"
 #include "protocol/program/environment.h"
+#include "protocol/program/text_search.h"
 
 namespace keel {
 
@@ -30,30 +30,31 @@ class Secrets {
   // Those of the VM's program and its kept releases, any that it has retired, and those in `more`.
   explicit Secrets(const DeviceState& state, const Environment& more = {});
 
-  // Puts asterisks wherever `text` has one. It never grows.
+  // Puts asterisks wherever `text` has one, or ends with much of one. It never grows.
   std::string hide(std::string_view text) const;
-  // The same for a text that comes in parts. Together, the results are what `hide` makes of the whole.
+  // For a text of which a guest's kernel has kept only the start. It hides however little is left of one.
+  std::string hide_in_cut(std::string_view text) const;
+  // For a text that comes in parts. Together, the results are what `hide` makes of the whole.
   std::string hide_next(Unfinished& unfinished, std::string_view part, bool last) const;
-  // Those that it has.
-  std::set<std::string> found_in(std::string_view text) const;
+  // Those that it takes to hide what it has.
+  std::set<std::string> found_in(std::string_view text, bool is_cut = false) const;
   // Replies that are in pages cannot be searched later, so the journal notes each secret that one has had.
   void note_quoted(Journal& journal, std::string_view reply);
 
  private:
-  size_t longest_at_start(std::string_view text) const;
-  bool is_start_of_one(std::string_view text) const;
+  enum class End : uint8_t { goes_on, whole, cut };
+  std::string hide_part(Unfinished& unfinished, std::string_view part, End end) const;
 
-  std::vector<std::string> values_;  // Sorted. None is empty.
-  std::vector<std::string> unquoted_;
-  std::bitset<256> first_bytes_;
+  TextSearch search_;
+  std::vector<bool> quoted_;  // For each of its values.
 };
 
 // For one text. To hide them in many, keep a Secrets.
 inline std::string without_secrets(std::string_view text, const DeviceState& state) {
   return Secrets(state).hide(text);
 }
-// The console and the replies outlast a program. This remembers the secrets of the one that is ending, and
-// older ones only if those texts may still have them. Nothing if that is as it was.
+// The console, replies, swaps and calls outlast a program. This remembers the secrets of the one that is
+// ending, and older ones only if those texts may still have them. Nothing if that is as it was.
 std::optional<device::Extension> retire_secrets(const DeviceState& state);
 
 }  // namespace keel

@@ -1,0 +1,134 @@
+"""A program puts its secret wherever it can, and no output of Keel's has any part of it."""
+
+import base64
+import json
+import os
+import re
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import quote, urlencode
+
+import yaml
+
+from backup_store import await_backups
+from harness import wait_for
+from https_receiver import BREAK, TOKEN, Gate, Receiver, response
+from test_api import DOCS
+from test_http_outlets import Relay, program  # noqa: F401
+from test_restart import keel
+
+# These give the guest's own memory or files, which security.md says have its secrets.
+WHOLE_STATE = {"/v1/hosts/{host}/replicas/{vm}/export", "/v1/vms/{vm}/file", "/v1/vms/{vm}/archive"}
+# They have nothing to say of a sound cluster without sites, so only their errors are searched.
+REFUSED_ROUTES = {"/v1/vms/{vm}/recover", "/v1/vms/{vm}/discard", "/v1/hosts/{host}/lost",
+                  "/v1/sites/{site}/lost"}
+PAGE = ["/", "/page.css", "/page.js"]
+QUERIES = ["/v1/vms?brief=true", "/v1/vms/{vm}?salt=1", "/v1/vms/{vm}/console?after=start"]
+
+READING = ["status", "top", "events", "audit --all", "trace {vm} {client} {number}", "cert revoked",
+           "host list", "host ok-to-stop {host}", "site list", "replica show {vm}", "vm list", "vm show {vm}",
+           "vm logs {vm}", "vm requests {vm}", "vm clients {vm}", "vm swaps {vm}", "vm calls {vm}",
+           "vm hostnames", "backup list {vm} --history {store}", "backup verify {vm} {store}",
+           "vm accept copy"]
+NOT_READING = {
+    "": "init dev run apply lease-store doctor bench check",
+    "cert": "issue revoke",
+    "vm": "create stop start restart grow delete cp send abandon assign forget move label set expose "
+          "unexpose export core import recover",
+    "backup": "keygen restore export prune base",
+    "host": "cordon uncordon drain lost raise-level remove",
+    "site": "lost",
+    "replica": "stale-write discard"}
+
+
+def parts_of(secret):
+    """Any 12 of its characters in a row, as they are and in each encoding that Keel uses."""
+    parts = [secret[at:at + 12] for at in range(len(secret) - 11)]
+    forms = (str, lambda part: json.dumps(part)[1:-1], lambda part: quote(part, safe=""),
+             lambda part: base64.b64encode(part.encode()).decode(), lambda part: part.encode().hex())
+    return re.compile("|".join(re.escape(form(part)) for part in parts for form in forms))
+
+
+def subcommands(c, group):
+    listing = keel(c, *group.split(), "--help").stdout.partition("Subcommands:")[2]
+    return set(re.findall(r"^  (\S+)", listing, re.MULTILINE))
+
+
+def spread(relay, secret, gate):
+    """Into the replies, and into swaps and calls that are read, owed, open and in doubt."""
+    def leave(target, body, head=""):
+        text = f"POST {target} HTTP/1.1\r\n{head}Content-Length: {len(body)}\r\n\r\n{body}"
+        relay.ask(json.dumps({"raw": True, "body": text}).encode())
+
+    for before in ("", "x" * 220):  # The owed list cuts the second within the secret.
+        number = next(relay.cluster.numbers)
+        leave("/swaps", urlencode({"number": number, "key": f"{number}/{secret}", "value": before + secret}))
+        for step in (response(201, f"{secret} {TOKEN}".encode()), BREAK, gate):
+            path = f"/{next(relay.cluster.numbers)}{before}?{secret}"
+            relay.receiver.scripts["/v1" + path] = [step]
+            key = f"{next(relay.cluster.numbers)}{secret}"
+            if isinstance(step, bytes) and step != BREAK:
+                assert relay.call("/plain" + path, body=before + secret, key=key).body.startswith(secret)
+            else:
+                leave("/swaps/plain" + path, before + secret, f"Idempotency-Key: {key}\r\n")
+            wait_for(lambda: relay.receiver.arrivals["/v1" + path], "the call to arrive")
+
+
+def test_no_output_has_any_part_of_a_secret(start_cluster, program, tmp_path):  # noqa: F811
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    secret = "+/=".join(os.urandom(4).hex() for _ in range(5))
+    (tmp_path / "token").write_text(secret)
+    (tmp_path / "receiver").mkdir()
+    with Receiver(c, tmp_path / "receiver") as receiver:
+        relay = Relay(c, program, "--outlet", "default", "--outlet", "plain", "--restart", "always",
+                      "--reconciles", "--secret", f"TOKEN={tmp_path}/token", receiver=receiver.add_outlets())
+        spread(relay, secret, gate := Gate())
+        relay.put(b'{"exit": 3}')
+        c.wait_for_vm(relay.name, lambda vm: vm["program"]["restarts"] and vm["state"] == "running")
+        spread(relay, secret, gate)
+        relay.put(json.dumps({"method": secret}).encode())  # It logs that this is no method.
+        echo = {"method": "GET", "path": relay.place(response(200, secret.encode())).path}
+        relay.ask(json.dumps(echo).encode(), number=(number := next(c.numbers)), path=f"/?{secret}")
+        stuck = {"method": "GET", "path": relay.place(gate).path, "headers": {"X-Token": secret}}
+
+        def has_a_request_open():
+            with suppress(TimeoutError):
+                c.call("PUT", f"/v1/vms/{relay.name}/inbox/west/1?" + urlencode({"path": f"/{secret}"}),
+                       json.dumps(stuck).encode(), patience=0.3, timeout=0)
+            return c.get(f"/v1/vms/{relay.name}/requests")["requests"]
+        wait_for(has_a_request_open, "a request to be open")
+        c.keel("vm", "export", relay.name, tmp_path / "export")
+        spread(relay, secret, gate)
+        await_backups(c, relay.name)
+        done = keel(c, "vm", "import", "copy", tmp_path / "export")
+        shown = {"vm import": done.stdout + done.stderr}
+
+        names = {"vm": relay.name, "client": "east", "number": number, "site": "none", "host": "h1",
+                 "store": f"--store {c.directory}/backups --key {c.directory}/backup.key"}
+        for command in READING + [f"--json {command}" for command in READING]:
+            done = keel(c, *command.format(**names).split())
+            assert done.returncode in (0, 3), (command, done)
+            shown[command] = done.stdout + done.stderr
+        paths = yaml.safe_load((DOCS / "openapi.yaml").read_text())["paths"]
+        routes = [path for path in paths.keys() - WHOLE_STATE if "get" in paths[path]]
+        for host in c.hosts:
+            file = wait_for(lambda: c.get(f"/v1/hosts/{host}/audit")["files"], "the trail")[0]["name"]
+            for route in routes + PAGE + QUERIES:
+                got = c.call("GET", route.format(**names | {"host": host, "file": file}), via=[host])
+                assert got.status == 200 or route in REFUSED_ROUTES, (route, got.body)
+                shown[host, route] = f"{got.headers}\n{got.body.decode('latin-1')}"
+        gate.open()
+
+    stores = [Path(server["data"]) for server in c.servers.values()]
+    for path in c.directory.rglob("*.log"):
+        if not any(path.is_relative_to(folder) for folder in stores):
+            shown[path] = path.read_text("latin-1")
+    assert sum(isinstance(where, Path) for where in shown) >= len(c.hosts)
+    for command in ("vm logs {vm}", "vm swaps {vm}", "vm calls {vm}", "trace {vm} {client} {number}"):
+        assert "********" in shown[f"--json {command}"], f"the secret never came near {command}"
+    for planted in map(parts_of, (secret, TOKEN)):
+        assert not {where: found[0] for where, text in shown.items() if (found := planted.search(text))}
+
+    for group, others in NOT_READING.items():
+        for name in subcommands(c, group) - set(others.split()):
+            assert any(f"{command} ".startswith(f"{group} {name} ".lstrip()) for command in READING), name
