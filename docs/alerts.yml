@@ -134,7 +134,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} took VMs over from a silent host. See `keel events`."
       - alert: KeelDamageFound
-        expr: increase(keel_events_total{kind=~"replica_damaged|disk_failed|disk_renewed"}[1h]) > 0
+        expr: time() - max_over_time(keel_damage_timestamp_seconds[1h]) < 3600
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} failed, or lost or damaged data ({{ $labels.kind }})."
@@ -160,7 +160,7 @@ groups:
         expr: keel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The certificate of {{ $labels.instance }}, or its authority, expires in {{ $value | humanizeDuration }}."
+          summary: "The certificate of {{ $labels.instance }}, of its gateway or of its authority expires in {{ $value | humanizeDuration }}."
       - alert: KeelPeerCertificateExpiring
         expr: min by (subject) (keel_peer_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

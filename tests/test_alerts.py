@@ -21,12 +21,14 @@ import yaml
 from backup_store import Store, await_backups
 from harness import BUILD, keel, wait_for
 from harness.etcd_chaos.history import History
-from https_receiver import BREAK, Receiver
+from https_receiver import BREAK, Gate, Receiver
 from keel_client import Client, Profile
+from test_damaged_disks import heal
 from test_disks import OwnDisk
-from test_gateway import Web
-from test_http_outlets import Relay
+from test_gateway import Web, certify
+from test_http_outlets import Relay, program  # noqa: F401
 from test_languages import GO, SOURCES, output
+from test_restart import started
 
 RULES = Path(__file__).parents[1] / "docs/alerts.yml"
 ALERTS = [rule["alert"] for rule in yaml.safe_load(RULES.read_text())["groups"][0]["rules"]]
@@ -302,14 +304,78 @@ def test_the_alert_fires_on_the_real_fault(start_cluster, tmp_path, alert):
     assert complaints[-1] is None
 
 
+def firing(alerts, cluster, healthy):
+    """Those that would, if the hosts went on reporting what they do now."""
+    now = scrape(cluster)
+    complaints = {one: replay(one, healthy, now, now, 1, cluster.directory / "alert.yml") for one in alerts}
+    assert all(one is None or "got: nil" in one for one in complaints.values()), complaints
+    return [alert for alert in alerts if complaints[alert] is None]
+
+
+def test_a_lost_disk_raises_an_alert_and_a_new_host_does_not(start_cluster):
+    c = start_cluster(hosts=3, racks=3)
+    c.create_vm("teller")
+    healthy = scrape(c)
+    assert not firing(["KeelDamageFound"], c, healthy)
+    c.dev("kill", "h1", wipe=True)
+    heal(c)
+    wait_for(lambda: c.events(kind="disk_renewed", host="h1")[1:], "h1 to notice")
+    assert firing(["KeelDamageFound"], c, healthy)
+
+
+def test_a_job_pages_only_if_it_fails(steady_cluster):
+    c, healthy = steady_cluster, scrape(steady_cluster)
+    for code, pages in (0, []), (1, ["KeelVmExited"]):
+        started(c, "create", f"job{code}", "--kind", "job", "--up-after", 0, "--", f"exit={code}")
+        c.wait_for_vm(f"job{code}", lambda vm: vm["state"] == "exited")
+        assert firing(["KeelVmExited"], c, healthy) == pages
+
+
+def test_a_restore_drill_pages_nobody(start_cluster, program, tmp_path):  # noqa: F811
+    c = start_cluster(backups=True)
+    store = Store(c.directory / "backup.key", c.directory / "backups")
+    with Receiver(c, tmp_path) as receiver:
+        relay, gate = Relay(c, program, receiver=receiver.add_outlets()), Gate()
+        healthy = scrape(c)
+        try:
+            relay.call_and_leave(relay.place(gate), keep=True)
+            c.keel("backup", "base", relay.name)
+            store.run("restore", relay.name, into=c, drill=True, start=True)
+            c.wait_for_vm(f"{relay.name}-drill", lambda vm: vm["state"] == "running" and vm["calls_in_doubt"])
+            assert not firing(["KeelCallsInDoubt", "KeelSwapsOwed", "KeelOutletFailing"], c, healthy)
+        finally:
+            gate.open()
+
+
+def doctors_warnings(c):
+    done = subprocess.run([BUILD / "bin/keel", "--json", "doctor", "--config",
+                           c.directory / "servers/h1/keeld.toml"], capture_output=True)
+    return {check["check"]: check["found"] for check in json.loads(done.stdout)["checks"]
+            if "certificate" in check["check"] and check["verdict"] != "ok"}
+
+
+def test_the_gateways_certificate_is_watched_until_the_host_has_read_a_new_one(steady_cluster, tmp_path):
+    def issue(days):
+        return certify(tmp_path, "pay.example", "-days", days, "-addext", "subjectAltName=DNS:pay.example")
+
+    c, healthy, certificate = steady_cluster, scrape(steady_cluster), issue("3")
+    config = c.directory / "servers/h1/keeld.toml"
+    config.write_text(f'gateway_certificate = "{certificate}"\n'
+                      f'gateway_key = "{certificate.with_suffix(".key")}"\n{config.read_text()}')
+    c.dev("kill", "h1", only_daemon=True)
+    heal(c)
+    assert "CN=pay.example" in doctors_warnings(c)["gateway's certificate"]
+    issue("900")
+    assert not doctors_warnings(c) and firing(["KeelCertificateExpiring"], c, healthy)
+    os.kill(c.server("h1")["pid"], signal.SIGHUP)
+    wait_for(lambda: not firing(["KeelCertificateExpiring"], c, healthy), "the alert to end")
+
+
 def test_doctor_and_metrics_name_each_certificate_that_is_about_to_expire(start_cluster):
     c = start_cluster(hosts=3, racks=3)
 
     def warnings():
-        done = subprocess.run([BUILD / "bin/keel", "--json", "doctor", "--config",
-                               c.directory / "servers/h1/keeld.toml"], capture_output=True)
-        return {check["check"]: check["found"] for check in json.loads(done.stdout)["checks"]
-                if "certificate" in check["check"] and check["verdict"] != "ok"}
+        return doctors_warnings(c)
 
     def expiring():
         return {re.search("CN=([^,]*)", series)[1] for series, left in scrape(c).items()

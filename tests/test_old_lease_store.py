@@ -250,3 +250,22 @@ def test_trust_in_the_names_serves_later_vms_and_lapses_at_the_next_rebuild(clus
     cluster.create_vm("later")
     cluster.wait_until_protected("trusted")
     assert [answer_without_id(vm) for vm in ("later", "trusted")] == [428, 200]
+
+
+@pytest.mark.network_faults
+def test_status_does_not_suggest_declaring_a_running_site_lost(start_cluster):
+    cluster = start_cluster(hosts=3, sites=3)
+    cluster.create_vm("teller")
+    snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
+    cluster.dev("kill", *cluster.hosts)
+    cluster.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
+    cluster.dev("restart", "lease-store", *cluster.hosts)
+    wait_until_status_says_why(cluster, "h1")
+
+    def with_all_hosts_up():
+        status = cluster.get("/v1/status", via=["h1"], patience=10)
+        return status["hosts"]["up"] == len(status["hosts"]["troubled"]) == 3 and status
+
+    sites = wait_for(with_all_hosts_up, "all hosts to be up, and to complain")["sites"]
+    assert [site["hosts_up"] for site in sites["list"]] == [1, 1, 1]
+    assert not [warning for warning in sites["warnings"] if "site lost" in warning]

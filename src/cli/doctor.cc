@@ -116,12 +116,14 @@ Finding check_disk(const fs::path& folder) {
                "Every reply waits for a sync: use an SSD with power-loss protection");
 }
 
-Finding check_expiry(const Expiry& expiry) {
+constexpr const char* kRenew =
+    "Renew the certificate, or replace the authority if that expires, as the runbook says";
+
+Finding check_expiry(const Expiry& expiry, const char* remedy = kRenew) {
   constexpr std::chrono::days kNotice(30);
   const auto left = std::chrono::floor<std::chrono::days>(expiry.time - std::chrono::system_clock::now());
   return judge(left > kNotice, Verdict::warning,
-               fmt::format("valid for {} more days, until {} expires", left.count(), expiry.subject),
-               "Renew the certificate, or replace the authority if that expires, as the runbook says");
+               fmt::format("valid for {} more days, until {} expires", left.count(), expiry.subject), remedy);
 }
 
 Finding check_certificate(const HostConfig& config, const Result<Tls>& tls) {
@@ -132,6 +134,12 @@ Finding check_certificate(const HostConfig& config, const Result<Tls>& tls) {
             "chmod 600 " + config.tls.key.string()};
   }
   return check_expiry(tls->expiry());
+}
+
+Finding check_gateway_certificate(const HostConfig& config) {
+  const Result<Tls> tls = load_gateway_tls(config);
+  const char* remedy = "Replace the files of gateway_certificate and gateway_key, and send keeld SIGHUP";
+  return tls ? check_expiry(tls->expiry(), remedy) : Finding{Verdict::failed, tls.error().message, remedy};
 }
 
 // Those that the other checks were shown.
@@ -176,7 +184,7 @@ Finding check_sites(const HostConfig& config, const Tls& tls, const std::vector<
   places.reserve(members.size());
   for (const std::string& site : config.lease_store_sites)
     places.push_back({site, members.at(places.size()).answers});
-  const std::vector<std::string> warnings = assess_sites(hosts, {}, vms, places).warnings;
+  const std::vector<std::string> warnings = assess_sites(hosts, {}, {}, vms, places).warnings;
   if (warnings.empty())
     return {Verdict::ok, "the loss of any one site would pause no VM, nor stop the lease store"};
   return {Verdict::warning, fmt::to_string(fmt::join(warnings, "; ")),
@@ -244,6 +252,8 @@ Result<> doctor(Cli& cli, const std::string& file) {
       {"disk", check_disk(nearest_existing(config->data_dir))},
       {"encryption", check_encryption(nearest_existing(config->data_dir))},
       {"certificate", check_certificate(*config, tls)}};
+  if (config->gateway_address && config->gateway_certificate)
+    findings.emplace_back("gateway's certificate", check_gateway_certificate(*config));
   if (tls) {
     const std::vector<EtcdMember> members =
         ask_etcd_members(*tls, {config->lease_store, config->peer_address.host});

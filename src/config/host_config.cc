@@ -215,6 +215,12 @@ Result<Tls> load_host_tls(const HostConfig& config) {
               to_string(identity->role), identity->name, config.name);
 }
 
+Result<Tls> load_gateway_tls(const HostConfig& config, std::function<bool(std::string_view)> asks) {
+  return Tls::for_anyone({.certificate = config.gateway_certificate.value_or(config.tls.certificate),
+                          .key = config.gateway_key.value_or(config.tls.key)},
+                         std::move(asks));
+}
+
 fs::path evidence_file(const HostConfig& config) {
   const std::string place = fs::weakly_canonical(config.data_dir).string() + to_string(config.peer_address);
   return fmt::format("/dev/shm/keel-{}-{}", config.name, to_hex(hash64(place)));

@@ -86,6 +86,10 @@ void read_gateway_certificate(const TomlTable& root, HostConfig& config);
 
 // The host's certificate, if it is valid, has the host's name and has the role `host`.
 Result<Tls> load_host_tls(const HostConfig& config);
+// What the gateway shows. `asks` is as in Tls::for_anyone.
+Result<Tls> load_gateway_tls(
+    const HostConfig& config,
+    std::function<bool(std::string_view)> asks = [](std::string_view) { return false; });
 
 // Where a daemon leaves word for its next start. The file is in RAM, so a reboot drops it, and its name comes
 // from the host's folder and address, so a copy of the host does not find it.

@@ -81,7 +81,8 @@ std::vector<std::string> warnings_of(const std::vector<SiteRisk>& sites,
 }  // namespace
 
 SiteRisks assess_sites(const std::map<HostId, HostRecord>& hosts, const std::set<HostId>& down,
-                       const std::vector<VmRecord>& vms, const std::vector<LeaseMemberPlace>& lease_members) {
+                       std::set<HostId> unfit, const std::vector<VmRecord>& vms,
+                       const std::vector<LeaseMemberPlace>& lease_members) {
   std::map<std::string, SiteRisk> by_name;
   for (const auto& [name, host] : hosts) {
     if (host.site.empty()) continue;
@@ -92,8 +93,9 @@ SiteRisks assess_sites(const std::map<HostId, HostRecord>& hosts, const std::set
   }
   SiteRisks risks;
   for (auto& [name, site] : by_name) risks.sites.push_back(std::move(site));
+  unfit.insert(down.begin(), down.end());
   for (const VmRecord& vm : vms) {
-    if (!vm.goal.deleted) assess_vm(vm, hosts, down, risks.sites);
+    if (!vm.goal.deleted) assess_vm(vm, hosts, unfit, risks.sites);
   }
   assess_lease_store(lease_members, risks.sites);
   risks.warnings = warnings_of(risks.sites, hosts);

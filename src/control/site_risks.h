@@ -29,7 +29,9 @@ struct SiteRisks {
   std::vector<std::string> warnings;
 };
 
+// Hosts that are `down` do not answer. Those that are `unfit` do, but their replicas have no vote.
 SiteRisks assess_sites(const std::map<HostId, HostRecord>& hosts, const std::set<HostId>& down,
-                       const std::vector<VmRecord>& vms, const std::vector<LeaseMemberPlace>& lease_members);
+                       std::set<HostId> unfit, const std::vector<VmRecord>& vms,
+                       const std::vector<LeaseMemberPlace>& lease_members);
 
 }  // namespace keel

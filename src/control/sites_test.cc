@@ -98,7 +98,7 @@ class SitesTest : public testing::Test {
     std::vector<VmRecord> vms;
     vms.reserve(fleet.vms.size());
     for (const auto& [name, vm] : fleet.vms) vms.push_back(vm);
-    return assess_sites(fleet.hosts, fleet.down, vms, members).warnings;
+    return assess_sites(fleet.hosts, fleet.down, {}, vms, members).warnings;
   }
 
   TestFleet fleet{12, 6, 1 * GiB};

@@ -395,7 +395,8 @@ class Daemon : Observer {
       auto server = HttpServer::start(api_.executor(), tls_, options);
       listening = std::move(server).map([this](auto started) { server_ = std::move(started); });
     });
-    return listening.and_then([this] { return front_door_.emplace(*services_, gateway_).open(); });
+    return listening.and_then([this] { return front_door_.emplace(*services_, gateway_).open(); })
+        .map([this] { services_->gateway_tls = front_door_->tls(); });
   }
 
   void tick() {

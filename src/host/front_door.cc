@@ -16,12 +16,6 @@ constexpr Duration kPollEvery = gateway::Hostnames::kPollEvery;
 constexpr Duration kCutOff = kPollEvery * 7 / 2;
 constexpr size_t kHostsToAsk = 6;
 
-Result<Tls> load_tls(const HostConfig& config, std::function<bool(std::string_view)> asks) {
-  return Tls::for_anyone({.certificate = config.gateway_certificate.value_or(config.tls.certificate),
-                          .key = config.gateway_key.value_or(config.tls.key)},
-                         std::move(asks));
-}
-
 Courier::Ports ports_of(const Services& services) {
   const auto submit = [&services](Submission submission, Callback<std::string> done,
                                   Courier::HasLeft has_left) {
@@ -43,9 +37,7 @@ Courier::Ports ports_of(const Services& services) {
 }  // namespace
 
 Result<> check_gateway_certificate(const HostConfig& config) {
-  return config.gateway_address
-             ? load_tls(config, [](std::string_view) { return false; }).map([](const Tls&) {})
-             : Result<>();
+  return config.gateway_address ? load_gateway_tls(config).map([](const Tls&) {}) : Result<>();
 }
 
 // Numbers begin at the time, above any floor that a primary of 0.5.0 has from this host's earlier lives.
@@ -63,7 +55,7 @@ Result<> FrontDoor::open() {
     return {};
   }
   const Result<Tls> tls =
-      load_tls(services_.config, std::bind_front(&gateway::Gateway::asks_for_certificate, &gateway_));
+      load_gateway_tls(services_.config, std::bind_front(&gateway::Gateway::asks_for_certificate, &gateway_));
   if (!tls) return pass_on(tls);
   tls_ = *tls;
   Result<> listening;

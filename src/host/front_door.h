@@ -17,6 +17,7 @@ class FrontDoor {
 
   Result<> open();  // With no `gateway_address`, it only keeps the hostnames up to date.
   void reload_certificate() const;
+  const std::optional<Tls>& tls() const { return tls_; }
   void leave();  // Tells load balancers to go elsewhere, and still serves.
   void close();
   size_t open_requests() const { return gateway_.open_requests(); }

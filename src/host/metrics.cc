@@ -14,6 +14,8 @@
 #include "host/api/views.h"
 #include "host/api/vm_view.h"
 #include "host/process_usage.h"
+#include "protocol/node/lives.h"
+#include "protocol/program/declarations.h"
 
 namespace keel::host {
 namespace {
@@ -64,13 +66,22 @@ void add_costs(Registry& out, const Readings& readings) {
       readings.network.connections);
 }
 
+// A drill, and a job that has done its work, need no operator in whatever state they are.
+std::string_view state_label(const VmStatus& vm) {
+  if (vm.drill) return "drill";
+  const bool is_job = vm.program && vm.program->kind == declared::kJob;
+  return is_job && vm.state == VmState::exited && vm.exit == GuestExit{}
+             ? "finished"
+             : std::string_view(to_string(vm.state));
+}
+
 void add_condition(Registry& out, const Readings& readings) {
-  const HostReport& report = readings.report;
+  HostReport report = readings.report;
   auto& vms = gauges(out, "keel_vms", "VMs that this host holds.");
-  for (const VmState state : kVmStates) {
-    put(vms, {{"state", std::string(to_string(state))}},
-        std::ranges::count(report.vms, state, &VmStatus::state));
-  }
+  for (const VmState state : kVmStates) vms.Add({{"state", std::string(to_string(state))}});
+  for (const char* state : {"drill", "finished"}) vms.Add({{"state", state}});
+  for (const VmStatus& vm : report.vms) put(vms, {{"state", std::string(state_label(vm))}}, 1);
+  std::erase_if(report.vms, std::mem_fn(&VmStatus::drill));
   put(gauges(out, "keel_vms_unprotected", "VMs held here that lack three current replicas."), {},
       std::ranges::count(report.vms, false, &VmStatus::fully_protected));
   put(gauges(out, "keel_vms_output_waiting", "VMs whose swaps the external service does not take."), {},
@@ -157,6 +168,8 @@ double seconds(Duration duration) { return to_ms(duration) / 1000; }
 struct Metrics::Parts {
   Registry registry;
   Family<Counter>& events = counters(registry, "keel_events_total", "Events.");
+  Family<Gauge>& damage = gauges(registry, "keel_damage_timestamp_seconds",
+                                 "When the disk last failed, or lost or damaged data.");
   Counter& failovers =
       counters(registry, "keel_failovers_total", "VMs claimed from a silent holder.").Add({});
   Counter& checkpoint_bytes =
@@ -192,6 +205,10 @@ Metrics::~Metrics() = default;
 void Metrics::count(const Event& event) {
   put(parts_->events, {{"kind", std::string(to_string(event.kind))}}, 1);
   if (event.kind == EventKind::claimed && event.detail == "failover") parts_->failovers.Increment();
+  // Damage is often found as the daemon starts. A count would then show no increase over its last life's.
+  if (event.kind == EventKind::replica_damaged || event.kind == EventKind::disk_failed ||
+      (event.kind == EventKind::disk_renewed && event.detail != kHostIsNew))
+    parts_->damage.Add({{"kind", std::string(to_string(event.kind))}}).SetToCurrentTime();
 }
 
 void Metrics::committed(size_t bytes, Duration took) {

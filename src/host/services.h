@@ -52,7 +52,8 @@ struct Services {
 
   const std::map<std::string, Tls>& outlet_trust;  // These two are for any thread.
   const HttpsServices& https;
-  Backups* backups = nullptr;  // For the core thread. Null if the host makes none.
+  Backups* backups = nullptr;      // For the core thread. Null if the host makes none.
+  std::optional<Tls> gateway_tls;  // For the core thread. Nothing if it has no gateway.
 
   void on_core(std::function<void()> job) const { run_soon(core, std::move(job)); }
   void on_worker(std::function<void()> job) const { run_soon(worker, std::move(job)); }

@@ -69,6 +69,8 @@ void serve_metrics(const Services& services, const Exchange& exchange, bool leas
                     .store = services.store.stats(),
                     .certificate = services.tls.expiry(),
                     .peer_certificates = other_certificates(services)};
+  if (services.gateway_tls)
+    readings.certificate = std::min(readings.certificate, services.gateway_tls->expiry());
   for (VmStatus& vm : readings.report.vms) {
     const VmRecord* record = services.node.known_record(vm.name);
     if (record == nullptr) continue;

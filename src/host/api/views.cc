@@ -266,15 +266,20 @@ Json versions_json(const Overview& overview) {
 
 Json sites_json(const Overview& overview) {
   std::set<HostId> down;
+  std::set<HostId> unfit;
   for (const auto& [name, record] : overview.hosts) {
     const auto report = overview.reports.find(name);
-    if (report == overview.reports.end() || !report->second.complaint().empty()) down.insert(name);
+    if (report == overview.reports.end()) {
+      down.insert(name);
+    } else if (!report->second.complaint().empty()) {
+      unfit.insert(name);
+    }
   }
   std::vector<LeaseMemberPlace> members;
   members.reserve(overview.lease_member_sites.size());
   for (const std::string& site : overview.lease_member_sites)
     members.push_back({site, overview.lease_members.at(members.size()).answers});
-  SiteRisks risks = assess_sites(overview.hosts, down, overview.records, members);
+  SiteRisks risks = assess_sites(overview.hosts, down, unfit, overview.records, members);
   if (overview.lease_store_error) risks.warnings.emplace_back("the VMs' records cannot be read");
   Json list = Json::array();
   for (const SiteRisk& site : risks.sites) {

@@ -186,7 +186,7 @@ std::optional<Evidence> Lives::evidence_of(const LifeRecord& before) const {
 
 std::string Lives::sign_of_loss(const LifeRecord& before) const {
   if (!damage_.empty()) return damage_;
-  if (!identity_.id) return "the disk is empty";
+  if (!identity_.id) return before.serial == 0 ? kHostIsNew : "the disk is empty";
   return is_old_copy(before) ? "the disk is an old copy" : "";
 }
 

@@ -11,6 +11,9 @@
 
 namespace keel {
 
+// The detail of `disk_renewed` in a host's first life, in which it had nothing to lose.
+inline constexpr const char* kHostIsNew = "the host is new";
+
 class Lives {
  public:
   struct Hooks {
