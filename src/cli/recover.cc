@@ -2,6 +2,7 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/devices/import.h"
+#include "protocol/devices/inquiry.h"
 #include "protocol/records/salvage.h"
 #include "protocol/wire/reasons.h"
 
@@ -65,6 +66,10 @@ Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
       return fail(Errc::conflict, "{}", describe_state(now));
     const bool starting = now.at("state") == "starting" && now.at("reason") != kImportUnfinished;
     if (starting || !now.at("protected")) return describe_state(now);
+    for (const Json& stream : now.at("streams")) {
+      if (word(stream.at("trouble")).ends_with(kReplaced))
+        return fail(Errc::io, "{} is recovered, but can make no swap: {}", word(now.at("name")), kReplaced);
+    }
     return now.at("stream_checked") ? Pending(kDone)
                                     : "waiting for the external service to confirm the checkpoint";
   });

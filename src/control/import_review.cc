@@ -46,6 +46,7 @@ class Review : public std::enable_shared_from_this<Review> {
       is_held_ = HeldCopy::is_held(state);
       for (const auto& [ticket, taken] : state.open)
         taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
+      own_outlets_ = state.outlets_in_use();
       if (is_held_) read_copy(state);
       return std::vector<DeviceEvent>();
     };
@@ -79,8 +80,7 @@ class Review : public std::enable_shared_from_this<Review> {
     ancestors_ = lineage::of_original(state);
     if (state.program) call_outlets_ = http_outlets_in(state.program->environment);
     last_restart_ = lineage::last_restart(state);
-    OutletNames outlets = state.outlets_in_use();
-    in_use_ = outlets.size();
+    OutletNames outlets = own_outlets_;
     add_missing(outlets, ports_.outlets.names());
     for (const std::string& outlet : outlets) cases_.push_back({HeldCopy::of(state, outlet)});
   }
@@ -100,12 +100,34 @@ class Review : public std::enable_shared_from_this<Review> {
                 name());
   }
 
+  // A copy may have taken the VM's place while it was paused. One in another cluster has marked only the
+  // banks.
   void review_recovery() {
+    const auto take_mark_at = [this](const std::string& place) {
+      return [this, self = shared_from_this(), place](const Result<bool>& marked) {
+        if (marked.value_or(false)) other_copy_ = fmt::format("a copy of {} has been allowed to run", name());
+        if (!marked && other_copy_.empty())
+          other_copy_ = fmt::format("{} has not said whether {} has a copy", place, name());
+        if (--unanswered_ == 0) look_for_given_up();
+      };
+    };
+    const VmId id = request_.copy.id;
+    const OutletNames banks = own_outlets_.empty() ? ports_.outlets.names() : own_outlets_;
+    if (banks.empty() && rebuilt_between({}, request_.copy.generation))
+      other_copy_ = "the lease store was rebuilt, and may have forgotten a copy of " + name();
+    unanswered_ = banks.size() + 1;
+    copy_marks::find_other(ports_.leases, id, id, {}, take_mark_at(kLeaseStore));
+    for (const std::string& bank : banks)
+      ask_if_copied(ports_.outlets.named(bank), stream_name(id, bank), take_mark_at(service_of(bank)));
+  }
+
+  void look_for_given_up() {
     const auto found = [this, self = shared_from_this()](const Result<std::vector<HostId>>& hosts) {
       if (!hosts) return done_(unanswered(hosts.error()));
-      const Reviewed result{.held = !accepts_calls(hosts->empty()),
+      const Reviewed result{.held = !accepts_calls(hosts->empty() && other_copy_.empty()),
                             .may_repeat_calls = true,
                             .original_may_run = !hosts->empty(),
+                            .other_copy = other_copy_,
                             .given_up = *hosts,
                             .taken_requests = taken_requests_};
       if (result.held) return done_(result);
@@ -151,14 +173,14 @@ class Review : public std::enable_shared_from_this<Review> {
       if (!original) return done_(unanswered(original.error()));
       original_ = *original;
       allow_for_later_calls();
-      // Hosts that have missed the deletion meet the fence with their swaps, but nothing stops their calls.
-      if (!origin_.end && (original_.fate == Fate::ended || (original_.fate == Fate::deleted && !has_calls_)))
+      // Hosts that are cut off meet the fence with their swaps, but nothing stops their calls.
+      if (!origin_.end && (original_.fate == Fate::ended || (original_.fate == Fate::cut_off && !has_calls_)))
         origin_.end = {*original_.forced};
       if (const std::string why = why_no_fence(); !why.empty())
         return done_(fail(Errc::conflict, reason::kCannotFence, "{}, or use --beside-original", why));
       ask_services();
     };
-    find_original(node_, ports_.leases, origin_, found);
+    find_original(node_, ports_, origin_, found);
   }
 
   // The original may have made or taken its first call after the export, unless its holder says otherwise.
@@ -178,12 +200,12 @@ class Review : public std::enable_shared_from_this<Review> {
   bool leads_to_vm(const std::string& outlet) const { return !ports_.outlets.callee_of(outlet).empty(); }
 
   // Such calls need no credentials, so they outlast even a replacement.
-  bool deleted_original_may_call_a_vm() const {
-    return has_calls_ && original_.fate == Fate::deleted &&
+  bool cut_off_original_may_call_a_vm() const {
+    return has_calls_ && original_.fate == Fate::cut_off &&
            std::ranges::any_of(originals_call_outlets(), std::bind_front(&Review::leads_to_vm, this));
   }
 
-  bool original_may_run() const { return !origin_.end || deleted_original_may_call_a_vm(); }
+  bool original_may_run() const { return !origin_.end || cut_off_original_may_call_a_vm(); }
 
   // Empty unless the original is to be replaced, and could still pay once its streams are fenced.
   std::string why_no_fence() const {
@@ -201,8 +223,8 @@ class Review : public std::enable_shared_from_this<Review> {
     if (to_service == outlets.end() || request_.withdrawn) return "";
     const std::string remedy =
         original_.fate == Fate::present ? "delete it, or "
-        : original_.fate == Fate::deleted
-            ? fmt::format("wait until {} have heard of its deletion, or ", fmt::join(original_.hosts, ","))
+        : original_.fate == Fate::cut_off
+            ? fmt::format("wait until {} have let go of it, or ", fmt::join(original_.hosts, ","))
             : "";
     return fmt::format(
         "{}, and nothing can fence it at an HTTP outlet: {}withdraw its credentials and add --withdrawn",
@@ -212,7 +234,7 @@ class Review : public std::enable_shared_from_this<Review> {
   // The original may have been given other outlets since the export, and have done there what the copy would
   // do again at its own. While it lives that needs no asking, as the operator must accept all that it does.
   void ask_services() {
-    if (!origin_.end && !replacing()) cases_.resize(in_use_);
+    if (!origin_.end && !replacing()) cases_.resize(own_outlets_.size());
     for (Case& each : cases_) {
       each.copy.origin = origin_;
       each.findings->forced = origin_.end ? origin_.end->forced : original_.forced;
@@ -349,7 +371,8 @@ class Review : public std::enable_shared_from_this<Review> {
                     .may_repeat_calls = has_calls_,
                     .original_may_run = original_may_run(),
                     .other_copy = has_calls_ ? other_copy_ : "",
-                    .given_up = origin_.end && original_may_run() ? original_.hosts : std::vector<HostId>{},
+                    .given_up = original_.fate == Fate::cut_off && original_may_run() ? original_.hosts
+                                                                                      : std::vector<HostId>{},
                     .taken_requests = taken_requests_};
     for (const Case& each : cases_) {
       result.risks.push_back(each.risk);
@@ -398,7 +421,7 @@ class Review : public std::enable_shared_from_this<Review> {
   Original original_;
   std::string other_copy_;  // As in Reviewed.
   std::vector<Case> cases_;
-  size_t in_use_ = 0;  // The first cases are of outlets that the copy uses.
+  OutletNames own_outlets_;  // Those that the VM uses for swaps. The first cases are theirs.
   size_t unanswered_ = 0;
   size_t marked_ = 0;
   const Risk* refused_ = nullptr;

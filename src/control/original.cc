@@ -48,8 +48,17 @@ void ask_hosts(Node& node, const VmRecord& record, VmId id, const Callback<Origi
   if (!record.goal.deleted) return ask_holder(node, record, done);
   node.await_burial(record, [hosts = record.hosts(), done](const Result<>& buried) {
     done(buried ? Original{.fate = Original::Fate::ended}
-                : Original{.fate = Original::Fate::deleted, .hosts = hosts});
+                : Original{.fate = Original::Fate::cut_off, .hosts = hosts});
   });
+}
+
+// What its present hosts say is not true of a history that a forced recovery gave up.
+void allow_for_given_up(const std::vector<HostId>& hosts, Original& original) {
+  if (hosts.empty()) return;
+  if (original.fate == Original::Fate::ended) original.fate = Original::Fate::cut_off;
+  original.hosts.insert(original.hosts.end(), hosts.begin(), hosts.end());
+  original.call_outlets.reset();
+  original.no_calls_since.reset();
 }
 
 }  // namespace
@@ -58,17 +67,25 @@ bool rebuilt_between(Generation earlier, Generation later) {
   return later.value >= earlier.value + kLessThanARebuild;
 }
 
-void find_original(Node& node, LeaseStore& leases, const device::Origin& origin, Callback<Original> done) {
-  leases.get(vm_key(origin.name), [&node, origin, done = std::move(done)](const Result<Entry>& entry) {
+void find_original(Node& node, Ports ports, const device::Origin& origin, Callback<Original> done) {
+  const auto read = [&node, ports, origin, done = std::move(done)](const Result<Entry>& entry) {
     if (!entry) return done(pass_on(entry));
     const Result<VmRecord> record = decode_record(*entry);
     if (!record) return done(Original{});
-    ask_hosts(node, *record, origin.id,
-              [forced = last_recovery(*record, origin), done](Result<Original> original) {
-                original->forced = forced;
-                done(std::move(original));
-              });
-  });
+    VmRecord its_own = record->id == origin.id ? *record : VmRecord{.name = origin.name};
+    its_own.id = origin.id;
+    its_own.forced = last_recovery(*record, origin);
+    ask_hosts(node, *record, origin.id, [&node, ports, its_own, done](Result<Original> original) {
+      original->forced = its_own.forced;
+      if (!its_own.forced || original->fate == Original::Fate::unknown) return done(std::move(original));
+      find_given_up(node, ports, its_own, [original, done](const Result<std::vector<HostId>>& hosts) mutable {
+        if (!hosts) return done(pass_on(hosts));
+        allow_for_given_up(*hosts, *original);
+        done(std::move(original));
+      });
+    });
+  };
+  ports.leases.get(vm_key(origin.name), read);
 }
 
 // No record says who the members were, so any host may have been one until it has answered.

@@ -10,13 +10,13 @@ struct Original {
   enum class Fate : uint8_t {
     unknown,  // It may be in another cluster, or the lease store may have lost it.
     present,
-    deleted,  // But its hosts have not said so, and may be running it.
-    ended,    // It is halted for good, or its hosts have let go of it.
+    cut_off,  // It is deleted or halted for good, but hosts that have not heard so may be running it.
+    ended,    // Likewise, and no host can be running it.
   };
 
   Fate fate = Fate::unknown;
   std::optional<Generation> forced;  // It has had no forced recovery after this one.
-  std::vector<HostId> hosts;         // Those that may be running it, if it is only deleted.
+  std::vector<HostId> hosts;         // Those that may be running it unseen.
 
   // The rest is known only if its holder has answered.
   std::map<std::string, std::optional<Generation>> senders;  // That opened each outlet's stream.
@@ -28,7 +28,7 @@ struct Original {
 bool rebuilt_between(Generation earlier, Generation later);
 
 // Fails if the lease store does not answer.
-void find_original(Node& node, LeaseStore& leases, const device::Origin& origin, Callback<Original> done);
+void find_original(Node& node, Ports ports, const device::Origin& origin, Callback<Original> done);
 
 // A VM that was recovered by force is a copy too: of the history that was given up. This gives the hosts that
 // may be running that, which are none unless they could make a quorum.

@@ -149,6 +149,10 @@ void ask_if_replaced(Outlet& outlet, const std::string& original, std::function<
             [done = std::move(done)](const Result<bool>& marked) { done(marked.value_or(false)); });
 }
 
+void ask_if_copied(Outlet& outlet, const std::string& original, Callback<bool> done) {
+  is_marked(outlet, mark_stream(original), std::move(done));
+}
+
 void mark_copied(Outlet& outlet, const std::string& original, Callback<> done) {
   open_in_turn(outlet, {{shared_stream(original), kMarked}, {mark_stream(original), kMarked}},
                std::move(done));

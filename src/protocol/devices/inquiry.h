@@ -12,8 +12,13 @@ namespace keel {
 void inquire(Outlet& outlet, VmId id, const HeldCopy& copy, std::optional<Generation> sender,
              const std::shared_ptr<Findings>& findings, Callback<> done);
 
+inline constexpr const char* kReplaced =
+    "a copy has replaced the VM, and fenced it for good";  // A stream's trouble.
+
 // Gives true if the service says that an inquiry has fenced this stream.
 void ask_if_replaced(Outlet& outlet, const std::string& original, std::function<void(bool)> done);
+// Gives true if either of the next two has marked it.
+void ask_if_copied(Outlet& outlet, const std::string& original, Callback<bool> done);
 
 // Both leave a mark at the service, where every cluster can see it, that a copy may run. `original` names
 // the stream that it has there.

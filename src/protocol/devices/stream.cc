@@ -1,5 +1,7 @@
 #include "protocol/devices/stream.h"
 
+#include "protocol/devices/inquiry.h"
+
 namespace keel {
 namespace {
 
@@ -198,12 +200,17 @@ void Stream::close(const Error& error) {
       trouble_noted_at_ = now;
       note(error.code == Errc::fenced ? EventKind::stream_fenced : EventKind::stream_failed, error.message);
     }
-    trouble_ = fmt::format("output waits for {}: {}", service_of(outlet_), error.message);
+    trouble_ =
+        fmt::format("output waits for {}: {}", service_of(outlet_), replaced_ ? kReplaced : error.message);
     reopen_at_ = now + std::clamp((now - *failing_since_) / kWaitDivisor, timing::kRetry, kLongestWait);
   }
   stage_ = Stage::closed;
   in_flight_ = 0;
   attempt_.renew();
+  if (fenced_ && !verified_ && !replaced_) {
+    ask_if_replaced(context_.ports.outlets.named(outlet_), name_,
+                    attempt_.guard([this](bool replaced) { replaced_ = replaced; }));
+  }
   pump(lease_deadline_);
 }
 

@@ -71,6 +71,7 @@ class Stream {
   Stage stage_ = Stage::closed;
   bool verified_ = false;
   bool fenced_ = false;
+  bool replaced_ = false;  // A copy has fenced it for good.
   Time lease_deadline_ = kLongAgo;
   Time reopen_at_ = kLongAgo;
   std::optional<Time> fence_at_ = kLongAgo;  // Nothing once that fence is on its way.

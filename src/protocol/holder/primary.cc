@@ -11,6 +11,7 @@
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
+#include "protocol/devices/recovered_memory.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -92,6 +93,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
   if (last < std::max(group.record().forced, group.record().doubted)) {
     streams_.salvaged(last < group.record().doubted);
     calls_->resume_after_loss(false);
+    journal_.record(recovered_memory::as_event(true));
     // Its first call, made or taken, may be among what is lost.
     if (!context.ports.outlets.names_for_calls().empty()) journal_.record(call_hold::as_event(true));
     console_->begin_series(group.generation());
@@ -494,7 +496,7 @@ void Primary::describe(VmStatus& status) const {
   if (state.exit) {
     if (status.in_doubt)
       return set(VmState::exited, fmt::format("the guest {} {}", to_string(*state.exit), kMayBeUnfinished));
-    if (status.program && status.program->not_run) {
+    if (status.program && status.program->not_run && !status.program->run.empty()) {
       return set(VmState::exited, fmt::format("its run {} had started before and {}, so it was not run again",
                                               status.program->run, to_string(*state.exit)));
     }

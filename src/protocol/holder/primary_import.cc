@@ -2,6 +2,7 @@
 #include "protocol/calls/calls.h"
 #include "protocol/devices/import.h"
 #include "protocol/devices/lineage.h"
+#include "protocol/devices/recovered_memory.h"
 #include "protocol/holder/primary.h"
 #include "protocol/wire/reasons.h"
 
@@ -23,6 +24,7 @@ tl::unexpected<Error> has_run() {
 
 bool Primary::has_started() {
   const DeviceState& state = journal_.state();
+  if (recovered_memory::in(state) && is_let_run()) journal_.record(recovered_memory::as_event(false));
   if (!lineage::awaits_start(state)) return true;
   if (!group_.record().goal.run || state.origin || lineage::is_drill(state)) return false;
   journal_.record(lineage::started());

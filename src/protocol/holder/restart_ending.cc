@@ -7,6 +7,7 @@
 #include "protocol/calls/call_book.h"
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/lineage.h"
+#include "protocol/devices/recovered_memory.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -239,9 +240,11 @@ Result<> Restart::may_leave_debts() const {
 }
 
 // A copy's memory may hold work that its original has done, which its program could save or answer as it
-// ends. So it needs an operator's acceptance even for that, and `--kill` drops it unseen.
+// ends. So it needs an operator's acceptance even for that, and `--kill` drops it unseen. A VM that was
+// recovered by force is a copy too.
 bool Restart::may_run_to_end() const {
-  const bool is_unstarted_copy = lineage::awaits_start(devices()) && !lineage::is_drill(devices());
+  const bool is_unstarted_copy =
+      (lineage::awaits_start(devices()) || recovered_memory::in(devices())) && !lineage::is_drill(devices());
   return !call_hold::in(devices()) && !(is_unstarted_copy && progress_.kills);
 }
 
