@@ -15,6 +15,7 @@ import pytest
 from harness import BUILD, CommandFailed
 from test_apply import write_vms
 from test_files import fail_over
+from test_open_images import image_of, tar_of
 from test_services import EXAMPLES
 
 REPORTER = BUILD / "guests/reporter"
@@ -417,3 +418,22 @@ def test_home_stays_with_the_user_that_the_operator_chose(steady_cluster, layout
     c.keel("vm", "restart", "vm", image=layout, no_wait=True)
     variables = c.vm("vm")["program"]["env"]
     assert (variables["HOME"], variables["KEEL_USER"]) == ("/usr/sbin", "1:1,4")
+
+
+def test_home_stays_when_a_new_image_renumbers_the_chosen_user(steady_cluster, tmp_path):
+    def image(passwd):
+        layer = tar_of({"app": REPORTER.read_bytes(), "etc/passwd": passwd})
+        (tmp_path / "image.tar").write_bytes(image_of(layer, "/app"))
+        return tmp_path / "image.tar"
+
+    def restart(**options):
+        c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
+        renumbered = image(b"web:x:1000:1000::/srv:\napp:x:1001:1001::/tmp:\n")
+        c.keel("vm", "restart", "vm", image=renumbered, no_wait=True, **options)
+        variables = c.vm("vm")["program"]["env"]
+        return variables["HOME"], variables["KEEL_USER"]
+
+    c = steady_cluster
+    c.keel("vm", "create", "vm", image=image(b"app:x:1000:1000::/tmp:\n"), user="app", no_wait=True)
+    assert restart() == ("/tmp", "1000:1000")
+    assert restart(user="web") == ("/srv", "1000:1000")

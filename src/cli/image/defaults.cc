@@ -53,6 +53,11 @@ std::optional<std::string> Defaults::own_user() const {
   return ids.is_string() ? std::optional(ids.get<std::string>()) : std::nullopt;
 }
 
+std::optional<std::string> Defaults::old_home() const {
+  const Json home = field(running_, "env", Json::object()).value("HOME", Json());
+  return was_images(variable("HOME", home)) ? std::optional(home.get<std::string>()) : std::nullopt;
+}
+
 void Defaults::take_port(const std::function<uint16_t()>& exposed) {
   if (spec_.http_port || (!running_.empty() && !was_images(port(field<uint16_t>(running_, "http"))))) return;
   const bool has_kind = !spec_.declarations.kind.value_or(field<std::string>(running_, "kind")).empty();

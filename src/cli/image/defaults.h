@@ -19,6 +19,8 @@ class Defaults {
   Json take_variables(const Json& variables);
   // The ids that the operator has chosen for the program, now or earlier.
   std::optional<std::string> own_user() const;
+  // The running program's HOME, unless the operator set that.
+  std::optional<std::string> old_home() const;
   // Calls `exposed` only if the operator has chosen no port.
   void take_port(const std::function<uint16_t()>& exposed);
   // Whether the command in `spec` would take the place of another that the operator gave.

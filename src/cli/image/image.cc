@@ -95,10 +95,12 @@ void take(const Package& package, const ImageOptions& options, VmSpec& spec, con
   lay(package, image, root);
   // HOME is that of the user who runs the program, whoever chose that.
   const std::optional<std::string> own = defaults.own_user();
-  const User user = find_user(
+  User user = find_user(
       options.user.value_or(own ? own->substr(0, own->find(':')) : field<std::string>(settings, "User")),
       root);
   if (options.user) spec.environment[kUserVariable] = user.ids;
+  // Of a user who was chosen earlier the VM has only the numbers, which this image may give to somebody else.
+  if (own && !spec.environment.contains(kUserVariable)) user.home = defaults.old_home().value_or(user.home);
   const Json variables = defaults.take_variables(variables_of(settings, user));
   const Surroundings in{root, variables.value("PATH", kDockersPath), variables.value(kWorkdirVariable, "/")};
   or_throw(root.make_folder(in.workdir), "the working folder ");
