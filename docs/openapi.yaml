@@ -438,7 +438,7 @@ paths:
       responses:
         "200":
           description: The release, if any
-          content: {application/json: {schema: {type: object, properties: {precedent: {enum: [none, current, withdrawn, earlier]}}}}}
+          content: {application/json: {schema: {type: object, properties: {precedent: {enum: [none, current, withdrawn, earlier, unknown]}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/files:
     parameters: *vm
@@ -1380,7 +1380,7 @@ components:
             kept: {type: boolean, description: The present release could be started again}
             kind: {enum: [job, worker, null]}
             run: {type: [string, "null"], description: A name that Keel made begins with _}
-            not_run: {type: boolean, description: That run had started before this release was loaded}
+            not_run: {type: boolean, description: That run or an undeclared job's work had started before this release was loaded}
             reconciles: {type: boolean}
             own_grace_ms: {type: integer}
             root: {type: [string, "null"], description: The id of the root that it was last given}

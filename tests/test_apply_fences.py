@@ -2,13 +2,15 @@
 
 import json
 import os
+import pty
 import re
 import signal
+import subprocess
 from contextlib import closing, contextmanager
 
 import pytest
 
-from harness import wait_for
+from harness import BUILD, wait_for
 from test_apply import UNKNOWN, c, declare  # noqa: F401
 from test_calls import connect
 from test_rollout_records import rollouts
@@ -30,6 +32,36 @@ def frozen_apply(cluster, file, *options, at):
         yield command
         command.send_signal(signal.SIGCONT)
         command.wait(60)
+
+
+@contextmanager
+def asking_apply(cluster, file, *options):
+    """It waits at its question, and is told yes after the block."""
+    keyboard, terminal = pty.openpty()
+    own = file.rename(file.with_name("asking.toml"))
+    words = [BUILD / "bin/keel", "--profile", cluster.profile, "apply", own, "--watch", "0", *options]
+    with subprocess.Popen(words, stdin=terminal, stderr=subprocess.PIPE) as command:
+        said = b""
+        while b"Type yes" not in said:
+            said += (more := command.stderr.read1())
+            assert more, said
+        try:
+            yield command
+        finally:
+            os.write(keyboard, b"yes\n")
+        command.communicate(timeout=60)
+
+
+@pytest.mark.parametrize("later, code, left", [
+    ({"name": "old", "program": "settle2"}, UNKNOWN, ["old"]),
+    ({"name": "old"}, UNKNOWN, ["old"]),
+    ({"name": "other"}, 0, ["other", "teller"]),
+], ids=["changed", "unchanged", "another"])
+def test_a_command_at_its_question_prunes_nothing_declared_later(c, declare, later, code, left):  # noqa: F811
+    c.keel("apply", declare(name="old", labels={"team": "a"}), watch=0)
+    with asking_apply(c, declare(), "--prune", "team=a") as command:
+        c.keel("apply", declare(labels={"team": "a"}, **later), yes=True, watch=0)
+    assert (command.returncode, names(c), rollouts(c)["rollouts"]) == (code, left, [])
 
 
 def test_a_vm_that_no_longer_matches_is_not_pruned(c, declare):  # noqa: F811
@@ -80,3 +112,15 @@ def test_a_program_gets_the_grace_that_was_declared_with_it(c, declare, way):  #
             c.keel("apply", file(3, grace_s=0.5), yes=True, watch=0)
     graces = re.findall(r"did not end within (\S+) s", c.keel("vm", "logs", "teller")["console"])
     assert graces[1:] == ["1.5"]
+
+
+def test_a_new_files_grace_does_not_shorten_the_default(c, declare):  # noqa: F811
+    def file(release, **keys):  # It saves its count of answered requests 3 s after SIGTERM.
+        return declare(program="starter", kind="worker", disk=1,
+                       args=["slow-term", "save-on-term", f"say={release}"], **keys)
+
+    c.keel("apply", file(1), watch=0)
+    for _ in range(5):
+        c.send("teller", "count")
+    c.keel("apply", file(2, grace_s=1), yes=True, watch=0)
+    assert c.send("teller", "block") == "5", c.keel("vm", "logs", "teller")["console"]

@@ -1,6 +1,9 @@
 """`keel apply` starts a job only for work that its VM has never done, and never skips one in silence."""
 
+import io
+import os
 import shutil
+import tarfile
 
 import pytest
 
@@ -121,3 +124,36 @@ def test_going_back_does_not_kill_the_job_that_the_rollout_started(c, declare, j
     vm = c.vm("job")
     assert (code, vm["state"], vm["program"]["args"]) == (1, "running", ["swap=bob"]) and "job" in message
     assert c.keel("apply", abort=True, yes=True, kill=True)["returned"] == ["job"]
+
+
+@pytest.mark.parametrize("naming, paid", [([], 2), (["--run", "feb"], 1)], ids=["new", "past"])
+def test_an_undeclared_job_that_was_not_run_again_uses_up_no_run(c, job, naming, paid):  # noqa: F811
+    assert apply(c, job()) == (1, False)
+    home = {"HOME": "/home/app"}
+    advice = "`keel vm set VM --kind job`"
+    assert advice in keel(c, "apply", job(env=home), "--yes", "--watch", 0).stderr
+    file = job(env=home, kind="job", run="feb")
+    code, message = refusal(c, "apply", file, yes=True, watch=0)
+    assert code == REFUSED and advice in message
+    c.keel("vm", "set", "job", "--kind", "job", *naming)
+    assert apply(c, file) == (paid, False)
+
+
+def test_a_request_names_its_restart_whatever_its_files_times(c, root):  # noqa: F811
+    def restart(name):
+        with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+            tar.add(root, ".")
+        answer = c.call("POST", f"/v1/vms/job/restart?program=/app&request={name}", archive.getvalue(),
+                        patience=60, timeout=120)
+        return answer.status, payments(c)
+
+    c.keel("vm", "create", "job", "--root", root, "--program", "/app", "--disk", 32, "--kind", "job", "--",
+           "swap=alice", "exit=0")
+    assert payments(c) == 1
+    (root / "batch").write_text("february")
+    assert restart("february") == (200, 2)
+    os.utime(root / "batch", (1e9, 1e9))  # As after a fresh checkout.
+    assert restart("february") == (200, 2)
+    (root / "batch").write_text("march")
+    assert restart("february") == (409, 2)
+    assert restart("march") == (200, 3)

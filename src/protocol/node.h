@@ -143,6 +143,7 @@ class Node {
   // Replaces the guest's memory with a new program's, once that is up. The disk, stream and inbox stay.
   // Safe to repeat.
   Result<Releases> releases(VmId vm) const;
+  bool knows_restart(VmId vm, uint64_t id) const;  // As the VM's primary: it is past, or under way.
   Result<work::Precedent> precedent_of(VmId vm, uint64_t task, const FileContents& contents) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);

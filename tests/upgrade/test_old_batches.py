@@ -1,10 +1,12 @@
-"""The restart that an upgrade asks for does not begin an unfinished batch again."""
+"""No batch or job that began before an upgrade is begun again after it."""
 
 import shutil
 
 import pytest
 
 from harness import wait_for
+from test_apply import write_vms
+from test_apply_jobs import payments
 from test_restart import REFUSED, STARTER, keel
 from test_root_growth import filer_root
 from upgrade.test_old_roots import upgrade_together
@@ -27,3 +29,26 @@ def test_what_may_be_a_batch_is_restarted_only_once_it_has_a_kind(site, tmp_path
     assert (refused.returncode, c.vm("vm")["swaps_issued"]) == (REFUSED, 1) and "--kind" in refused.stderr
     wait_for(lambda: keel(c, "vm", "set", "vm", "--kind", "worker").returncode == 0, "the declaration")
     c.keel("vm", "restart", *program)
+
+
+@pytest.mark.parametrize("months", [["jan", "feb"], ["jan", "feb", "mar"]], ids=["kept", "forgotten"])
+@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
+def test_a_job_that_ran_before_the_upgrade_does_not_run_again(site, tmp_path, months):  # noqa: F811
+    def file(month, **keys):
+        return write_vms(tmp_path, name="job", program=str(STARTER), kind="job",
+                         args=[f"swap={month}", "exit=0"], **keys)
+
+    def apply(month, **keys):
+        before = payments(c)
+        return keel(c, "apply", file(month, **keys), "--yes", "--watch", 0).returncode, payments(c) - before
+
+    c = site.cluster
+    for month in months:
+        site.keel("apply", file(month), "--yes", "--watch", 0)
+        payments(c)
+    upgrade_together(site)
+    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["protected"], timeout=120)
+    c.keel("host", "raise-level")
+    assert apply("jan") == (REFUSED, 0)
+    assert apply("apr", run="apr") == (0, 1)
+    assert apply("may") == ((REFUSED, 0) if "mar" in months else (0, 1))

@@ -301,7 +301,8 @@ uint64_t highest_fence(const Plan& plan) {
 }
 
 // Gives what the result has besides the plan.
-Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options, uint32_t level) {
+Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options, uint32_t level,
+                       Claim* announced) {
   const Result<std::optional<RolloutRecord>> found = find_record(crew, plan);
   if (!found) return pass_on(found);
   const std::optional<RolloutRecord>& record = *found;
@@ -318,7 +319,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
   };
   Claim claim(crew, with_others(record, plan));
   const bool claims = record || (level >= kSeventhLevel && !plan.json().at("changes").empty());
-  if (const Result<> taken = claims ? claim.take(highest_fence(plan)) : Result<>(); !taken)
+  if (const Result<> taken = claims ? claim.take(highest_fence(plan), announced) : Result<>(); !taken)
     return pass_on(taken);
   Result<> done =
       relabel(crew, plan)
@@ -348,6 +349,33 @@ Error midway(Error error) {
   return error;
 }
 
+// The VMs that the command may create, change or prune.
+Result<Names> find_scope(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune) {
+  Names names = names_in(declarations);
+  if (prune.empty()) return names;
+  return select_vms(crew.api(), prune).map([&](const Json& listing) {
+    for (const Json& vm : listing.at("vms")) names.insert(vm.value("name", ""));
+    return names;
+  });
+}
+
+// One that is unfinished is met when the record is claimed.
+Result<> check_no_rollout_since(Crew& crew, const Plan& plan) {
+  const Result<Json> listing = select_vms(crew.api(), "name=*");
+  if (!listing) return pass_on(listing);
+  std::map<std::string, uint64_t> fences;
+  for (const Json& vm : listing->at("vms")) fences[vm.value("name", "")] = fence_of(vm);
+  return read_rollouts(crew).and_then([&](const std::vector<RolloutRecord>& all) -> Result<> {
+    for (const RolloutRecord& record : all) {
+      for (const std::string& vm : record.vms) fences.erase(vm);
+    }
+    for (const Step* step : plan.those(std::not_fn(&Step::creates))) {
+      if (fences[step->name] > fence_of(step->now)) return overtaken();
+    }
+    return {};
+  });
+}
+
 Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   if (options.file.empty()) return fail(Errc::invalid, "give a file, or --abort");
   Result<std::vector<Declaration>> declarations = read_declarations(options.file);
@@ -358,15 +386,36 @@ Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   if (*level >= kEighthLevel) {
     for (Declaration& declared : *declarations) declared.spec.declarations.grace.emplace(declared.grace);
   }
-  const Result<Plan> plan = make_way(crew, *declarations, options.only_plan).and_then([&] {
-    return make_plan(crew, *declarations, options.prune);
+  const Result<Names> scope = make_way(crew, *declarations, options.only_plan).and_then([&] {
+    return find_scope(crew, *declarations, options.prune);
   });
-  if (!plan) return pass_on(plan);
-  if (!cli.json()) cli.print({}, plan->text());
-  return carry_out(cli, crew, *plan, options, *level).map_error(midway).map([&](Json result) {
-    result.update(plan->json());
-    cli.print(result, options.only_plan || result.at("changes").empty() ? "" : "Done\n");
-  });
+  if (!scope) return pass_on(scope);
+  // The plan can grow old, above all at the question, and a later command must find this one even then. But
+  // one that changes nothing writes nothing.
+  std::optional<Claim> intent;
+  const auto announce = [&] {
+    if (options.only_plan || *level < kSeventhLevel) return Result<>();
+    return intent.emplace(crew, RolloutRecord{.state = RolloutRecord::State::committed, .others = *scope})
+        .announce();
+  };
+  const auto follow = [&](const Plan& plan) {
+    if (!cli.json()) cli.print({}, plan.text());
+    const bool changes = !plan.json().at("changes").empty();
+    const auto check = [&] { return intent ? check_no_rollout_since(crew, plan) : Result<>(); };
+    return (changes && !intent ? announce().and_then(check) : Result<>())
+        .and_then([&] { return carry_out(cli, crew, plan, options, *level, intent ? &*intent : nullptr); })
+        .map_error(midway)
+        .map([&](Json result) {
+          result.update(plan.json());
+          cli.print(result, changes && !options.only_plan ? "Done\n" : "");
+        });
+  };
+  const bool prunes = *scope != names_in(*declarations);
+  Result<> done = (prunes ? announce() : Result<>())
+                      .and_then([&] { return make_plan(crew, *declarations, options.prune, *scope); })
+                      .and_then(follow);
+  if (intent) std::ignore = intent->erase();  // If it stays, it is in nobody's way.
+  return done;
 }
 
 Result<Names> abort_rollout(const Cli& cli, Crew& crew, const Unfinished& rollout, const WayBack& way,

@@ -74,7 +74,7 @@ Result<> check_all_have_run(Crew& crew, const Plan& plan) {
     }
     if (!not_run.empty())
       fmt::print(stderr, "keel: not run again, because the job has run before: {}. {}\n", some_of(not_run),
-                 kToRunAgain);
+                 how_to_run_again(vms.at(*not_run.begin())));
     if (not_started.empty()) return {};
     return fail(Errc::io, "These VMs have their jobs, but are stopped: {}. `keel vm start` runs each",
                 some_of(not_started));

@@ -42,8 +42,24 @@ bool may_repeat_on_older_host(const Step& step) {
 
 }  // namespace
 
+// A file that declares a program a job only names the run that it has had.
+std::string how_to_run_again(const Json& vm) {
+  const bool is_undeclared = is_finished_job(vm) && !is_job(vm);
+  return fmt::format("To run it again, {}give it `kind = \"job\"` and a new `run`",
+                     is_undeclared ? "first declare it with `keel vm set VM --kind job`. Then " : "");
+}
+
 Result<> compare_with_past_jobs(ApiClient& api, Step& step, std::string outline) {
   const Declaration& declared = *step.declared;
+  // The operator has been told that it was not run again, and may mean either.
+  if (step.replaces.empty() && declared.spec.declarations.run && !is_job(step.now) &&
+      step.now.at("program").value("not_run", false)) {
+    step.obstacle = fmt::format(
+        "its job was not declared, so {0} may be a new run or the one that it has had. Say which with `keel "
+        "vm "
+        "set VM --kind job`: add `--run {0}` if the job must not run again",
+        *declared.spec.declarations.run);
+  }
   if (declared.spec.http_port != 0 || declared.runs_again() || declared.spec.declarations.run) return {};
   // A root that adds nothing needs no restart, but its job must not be passed over in silence.
   if (step.replaces.empty() &&
@@ -58,7 +74,14 @@ Result<> compare_with_past_jobs(ApiClient& api, Step& step, std::string outline)
           "`run`";
     }
   } else if (*precedent == "earlier") {
-    step.obstacle = fmt::format("it has run this job before. {}", kToRunAgain);
+    step.obstacle = fmt::format("it has run this job before. {}", how_to_run_again(step.now));
+  } else if (*precedent == "unknown") {
+    if (!step.replaces.empty() && (declared.is_job() || is_finished_job(step.now))) {
+      step.obstacle =
+          "it may have run this job before Keel was upgraded. Give the job `kind = \"job\"` and a `run`, or "
+          "a "
+          "worker `kind = \"worker\"`";
+    }
   } else if (*precedent == "current") {
     step.has_run = declared.is_job() || is_finished_job(step.now);
     // Only a declared job stays ended however it ends.

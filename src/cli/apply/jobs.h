@@ -6,7 +6,7 @@
 
 namespace keel::cli {
 
-inline constexpr const char* kToRunAgain = "To run it again, give it `kind = \"job\"` and a new `run`";
+std::string how_to_run_again(const Json& vm);
 
 // For a step whose `replaces` is known. `outline` is that of its RootCheck, if it has one.
 Result<> compare_with_past_jobs(ApiClient& api, Step& step, std::string outline);

@@ -165,7 +165,10 @@ Result<> compare(ApiClient& api, Step& step) {
 
 Result<> declare(ApiClient& api, const Step& step) {
   if (!step.declares) return {};
-  return api.declare_vm(step.name, in_full(step.declared->spec.declarations)).map([](const Json&) {});
+  const Declarations all = in_full(step.declared->spec.declarations);
+  // A release that is about to be replaced keeps its own grace, and is no more able to reconcile than it was.
+  return api.declare_vm(step.name, step.replaces.empty() ? all : Declarations{.kind = all.kind})
+      .map([](const Json&) {});
 }
 
 std::string digest_of_releases(const std::vector<Declaration>& declarations) {
@@ -224,9 +227,9 @@ std::vector<std::string> Step::changes() const {
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
   if (has_run && !replaces.empty()) {
-    all.push_back("do not run the job again: " + (spec.declarations.run
-                                                      ? std::string("its run has started before")
-                                                      : fmt::format("the VM has run it. {}", kToRunAgain)));
+    all.push_back("do not run the job again: " +
+                  (spec.declarations.run ? std::string("its run has started before")
+                                         : fmt::format("the VM has run it. {}", how_to_run_again(now))));
   }
   if (replaces.empty() && mark())
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
@@ -266,7 +269,8 @@ std::string Plan::text() const {
                            steps.size() - unchanged, unchanged, undeclared);
 }
 
-Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune) {
+Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune,
+                       const std::set<std::string>& within) {
   // With a term, the listing fails unless the lease store has answered.
   const Result<Json> listing = select_vms(crew.api(), "name=*");
   if (!listing) return pass_on(listing);
@@ -286,7 +290,8 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
         Selector::parse(prune).and_then([&](const Selector& selector) { return filter(selector, *listing); });
     if (!chosen) return pass_on(chosen);
     for (const Json& vm : chosen->at("vms")) {
-      if (others.erase(vm.at("name")) > 0) plan.steps.push_back({.name = vm.at("name"), .now = vm});
+      if (within.contains(vm.at("name")) && others.erase(vm.at("name")) > 0)
+        plan.steps.push_back({.name = vm.at("name"), .now = vm});
     }
   }
   plan.undeclared = others.size();

@@ -1,6 +1,8 @@
 // What it takes to make the cluster's VMs as declared.
 #pragma once
 
+#include <set>
+
 #include "cli/apply/crew.h"
 #include "cli/apply/declaration.h"
 #include "cli/apply/mark.h"
@@ -43,8 +45,9 @@ struct Plan {
   Json json() const;
 };
 
-// With `prune`, a selector, it deletes the VMs that match and are not declared.
-Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune);
+// With `prune`, a selector, it deletes those of `within` that match and are not declared.
+Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune,
+                       const std::set<std::string>& within);
 // Looks at the step's VM, and works out what it needs now.
 Result<> compare(ApiClient& api, Step& step);
 // Each gives the step's VM what is declared, if it needs that.

@@ -90,6 +90,11 @@ Result<> change_rollouts(Crew& crew, const std::function<Result<>(Rollouts&)>& c
   });
 }
 
+std::string draw_driver() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
+}
+
 Result<Json> read_versions(Crew& crew) {
   Json versions;
   const auto read = [&](ApiClient& api, size_t) {
@@ -158,12 +163,26 @@ tl::unexpected<Error> in_other_rollout(const Names& vms) {
       some_of(vms));
 }
 
-Result<> Claim::take(uint64_t fence) {
-  std::random_device random;
-  record_.driver = fmt::format("{:08x}{:08x}", random(), random());
+Result<> Claim::announce() {
+  KEEL_ASSERT(record_.state == committed && record_.vms.empty());
+  record_.driver = draw_driver();
+  return change_rollouts(crew_, [this](Rollouts& rollouts) {
+    if (rollouts.driven_by(record_.driver) == nullptr) rollouts.all.push_back(record_);
+    return Result<>();
+  });
+}
+
+Result<> Claim::take(uint64_t fence, Claim* announced) {
+  record_.driver = draw_driver();
   bool wrote = false;
   const auto change = [&](Rollouts& rollouts) -> Result<> {
     if (rollouts.driven_by(record_.driver) != nullptr) return {};
+    if (announced != nullptr) {
+      const auto is_whole = [&its = announced->record_](const RolloutRecord& each) {
+        return each.driver == its.driver && each.others == its.others;
+      };
+      if (std::erase_if(rollouts.all, is_whole) == 0) return overtaken();
+    }
     // A lost write may have landed, and a whole other rollout have followed it.
     took_over_ = took_over_ || wrote;
     const Names wanted = record_.vms;
@@ -183,6 +202,7 @@ Result<> Claim::take(uint64_t fence) {
     return {};
   };
   return change_rollouts(crew_, change).map([&] {
+    if (announced != nullptr) announced->gave_way_ = true;
     may_have_marks_ = took_over_ && !record_.vms.empty();
     crew_.act_for_rollout(record_.driver);
   });
@@ -216,6 +236,7 @@ Result<> Claim::unmark() {
 }
 
 Result<> Claim::erase() {
+  if (gave_way_) return {};
   return change_rollouts(crew_, [this](Rollouts& rollouts) {
     std::erase_if(rollouts.all, [this](const RolloutRecord& each) { return each.driver == record_.driver; });
     return Result<>();

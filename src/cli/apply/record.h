@@ -48,9 +48,12 @@ class Claim {
  public:
   Claim(Crew& crew, RolloutRecord record) : crew_(crew), record_(std::move(record)) {}
 
+  // Only writes the record, which has `others` alone. A later command that concerns them erases it.
+  Result<> announce();
   // Writes the record, in place of any of the same file. Its revision is above `fence`, the highest that its
   // VMs have, since those outlive a rebuild of the lease store.
-  Result<> take(uint64_t fence);
+  // `announced`, if given, gives way to it, and must still be as it was written.
+  Result<> take(uint64_t fence, Claim* announced = nullptr);
   bool took_over() const { return took_over_; }  // It has taken the place of another.
   Result<> enter(RolloutRecord::State state, const std::string& failure = "");
   // A committed one need not be taken for these.
@@ -78,6 +81,7 @@ class Claim {
   Crew& crew_;
   RolloutRecord record_;
   bool took_over_ = false;
+  bool gave_way_ = false;
   bool may_have_marks_ = false;
 };
 

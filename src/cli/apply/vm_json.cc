@@ -3,6 +3,7 @@
 #include "cli/poll.h"
 #include "cli/text.h"
 #include "protocol/program/declarations.h"
+#include "protocol/program/program.h"
 
 namespace keel::cli {
 namespace {
@@ -66,7 +67,7 @@ std::optional<Duration> own_grace(const Json& vm) {
 }
 
 std::optional<Duration> grace_for(const Json& vm, std::optional<Duration> in_file) {
-  return std::max(own_grace(vm), in_file);
+  return in_file ? std::max(own_grace(vm).value_or(kDefaultGrace), *in_file) : own_grace(vm);
 }
 
 LatestReplies latest_replies(const Json& vm) {

@@ -14,6 +14,7 @@
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "host/https_services.h"
+#include "protocol/devices/past_restarts.h"
 #include "protocol/devices/work.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
@@ -50,23 +51,40 @@ void find_old_arguments(const Services& services, const VmRecord& record, const 
 }
 
 // A repeat is the same request, so arguments that are merely kept are no part of this.
-uint64_t id_of(const Exchange& exchange, const Program& program) {
+uint64_t hash_of(const Exchange& exchange, const Program& program, const std::string& digest) {
   const auto given = [&](std::string_view name) { return exchange.parameter(name); };
-  const uint64_t id = hash64(
-      encode(std::vector{given("request"),
-                         given("args"),
-                         given("argv"),
-                         given("env"),
-                         given("http"),
-                         given("outlets"),
-                         given("secrets"),
-                         given("restart"),
-                         given("root"),
-                         given("health"),
-                         {has_files(program.environment) ? program.sha256 + program.name : program.sha256}}));
+  const uint64_t id =
+      hash64(encode(std::vector{given("request"),
+                                given("args"),
+                                given("argv"),
+                                given("env"),
+                                given("http"),
+                                given("outlets"),
+                                given("secrets"),
+                                given("restart"),
+                                given("root"),
+                                given("health"),
+                                {has_files(program.environment) ? digest + program.name : digest}}));
   // Without these it is the id that a host of 0.4.0 gives the same request.
   const std::vector declarations{given("kind"), given("run"), given("reconciles")};
   return declarations == decltype(declarations)(3) ? id : hash64(encode(declarations), id);
+}
+
+// An archive's own digest differs with its files' times.
+std::string digest_of(const NewProgram& with) {
+  return with.files ? root_json(with.program.environment).get<std::string>() : with.program.sha256;
+}
+
+// A repeat may reach a host of 0.5.0, or follow an attempt that did, and must then have the id which that
+// gives.
+uint64_t id_of(const Node& node, const Exchange& exchange, VmId vm, const RestartRequest& request) {
+  const std::string name = *exchange.parameter("request");
+  const Program& program = request.with.program;
+  const uint64_t older =
+      request.back ? hash64(name, *request.back) : hash_of(exchange, program, program.sha256);
+  if (node.level() < kEighthLevel || node.knows_restart(vm, older)) return older;
+  return past_restarts::id_of(name,
+                              request.back ? older : hash_of(exchange, program, digest_of(request.with)));
 }
 
 // The parts of a request that do not depend on its program. `with` has only its times.
@@ -120,6 +138,7 @@ Duration longest_time(const RestartRequest& request) {
 
 void send(const Services& services, const Exchange& exchange, const VmRecord& record,
           RestartRequest request) {
+  request.id = id_of(services.node, exchange, record.id, request);
   if (const auto old = services.node.program(record.id); old && *old && !exchange.parameter("grace_ms")) {
     if (const auto grace = declared::grace((*old)->environment)) request.grace = *grace;
   }
@@ -155,7 +174,6 @@ void go_back(const Services& services, const Exchange& exchange, const VmRecord&
         !known)
       return exchange.refuse(known.error());
   }
-  request.id = hash64(*exchange.parameter("request"), *request.back);
   send(services, exchange, record, request);
 }
 
@@ -176,7 +194,6 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
                      check_outlets(with->program.environment, services.config, services.https.names());
                  !known)
                return exchange.refuse(known.error());
-             request.id = id_of(exchange, with->program);
              request.with = std::move(*with);
              services.on_core([&services, exchange, record, request] {
                send_with_contents(services, exchange, record, request);

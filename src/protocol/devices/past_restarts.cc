@@ -1,6 +1,7 @@
 #include "protocol/devices/past_restarts.h"
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "protocol/devices/extension_kinds.h"
 
 namespace keel::past_restarts {
@@ -11,6 +12,9 @@ namespace {
 constexpr char kSucceeded = '+';
 constexpr char kFailed = '-';
 constexpr size_t kEntryBytes = sizeof(uint64_t) + 1;
+// The first and lowest of an id. Should two names agree in these, the later restart is refused.
+constexpr size_t kNameBytes = 5;
+constexpr uint64_t kNameBits = (uint64_t{1} << (8 * kNameBytes)) - 1;
 
 std::string key_for(uint64_t id) { return encode(id).substr(0, 1); }
 
@@ -19,8 +23,9 @@ std::string_view entries_beside(const DeviceState& state, uint64_t id) {
   return found != state.extensions.end() ? std::string_view(found->second) : "";
 }
 
-std::optional<device::Restarted> find_packed(const DeviceState& state, uint64_t id) {
-  const std::string wanted = encode(id);
+std::optional<device::Restarted> find_packed(const DeviceState& state, uint64_t id,
+                                             size_t bytes = sizeof(uint64_t)) {
+  const std::string wanted = encode(id).substr(0, bytes);
   for (auto rest = entries_beside(state, id); rest.size() >= kEntryBytes; rest.remove_prefix(kEntryBytes)) {
     if (!rest.starts_with(wanted)) continue;
     return device::Restarted{id, rest[sizeof id] == kSucceeded
@@ -39,6 +44,15 @@ size_t count(const DeviceState& state) {
 }
 
 }  // namespace
+
+uint64_t id_of(std::string_view name, uint64_t hash_of_contents) {
+  return (hash64(name) & kNameBits) | (hash_of_contents & ~kNameBits);
+}
+
+bool has_namesake(const DeviceState& state, uint64_t id) {
+  const auto is_namesake = [&](const device::Restarted& past) { return ((past.id ^ id) & kNameBits) == 0; };
+  return std::ranges::any_of(state.restarts, is_namesake) || find_packed(state, id, kNameBytes);
+}
 
 std::optional<device::Restarted> find(const DeviceState& state, uint64_t id) {
   const auto recent = std::ranges::find(state.restarts, id, &device::Restarted::id);

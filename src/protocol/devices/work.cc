@@ -14,6 +14,7 @@ namespace keel::work {
 namespace {
 
 constexpr size_t kMostHashes = 4 * limits::kNamedRuns;  // A job has one or two.
+constexpr const char* kSeenUpTo = "seen up to";         // A key beside that of the releases.
 
 Work work_of(const Release& release) {
   return {task_of(release.program), release.contents, release.root_contents};
@@ -32,6 +33,21 @@ bool does(const Release& release, const Work& work) {
 
 bool has_run(const std::optional<Release>& previous, const DeviceState& state) {
   return previous && stays_ended(state, *previous);
+}
+
+// The work of every release up to this number is remembered, or kept.
+uint64_t seen_up_to(const DeviceState& state) {
+  const auto found = state.extensions.find({extension::kReleases, kSeenUpTo});
+  return found == state.extensions.end() ? 0
+                                         : decode<uint64_t>(Bytes(std::string(found->second))).value_or(0);
+}
+
+bool knows_all(const Releases& kept, const DeviceState& state) {
+  const uint64_t seen = seen_up_to(state);
+  const auto is_later = [&](const std::optional<Release>& release) {
+    return release && release->number > seen ? 1U : 0U;
+  };
+  return kept.last_number <= seen + is_later(kept.current) + is_later(kept.previous);
 }
 
 }  // namespace
@@ -70,7 +86,8 @@ Precedent precedent_of(const Work& work, const Releases& kept, const DeviceState
   const auto is_remembered = [&](const std::string& hash) {
     return state.extensions.contains({extension::kWork, hash});
   };
-  return std::ranges::any_of(hashes_of(work), is_remembered) ? Precedent::earlier : Precedent::none;
+  if (std::ranges::any_of(hashes_of(work), is_remembered)) return Precedent::earlier;
+  return knows_all(kept, state) ? Precedent::none : Precedent::unknown;
 }
 
 bool has_room(const DeviceState& state) {
@@ -93,6 +110,12 @@ void remember(Journal& journal, const Releases& kept) {
   if (kept.current && !runs::awaits_start(state) &&
       (!kept.current->run.empty() || has_finished(*kept.current, state.exit)))
     remember(journal, *kept.current);
+}
+
+void note_seen(Journal& journal, const Releases& kept, bool for_good) {
+  const uint64_t seen = for_good ? UINT64_MAX : kept.last_number;
+  if (knows_all(kept, journal.state()) && seen > seen_up_to(journal.state()))
+    journal.record(device::Extension{extension::kReleases, kSeenUpTo, encode(seen)});
 }
 
 }  // namespace keel::work

@@ -16,8 +16,9 @@ enum class Precedent : uint8_t {
   current,    // Or is doing it, or has failed at it.
   withdrawn,  // The one from which the VM has gone back.
   earlier,    // Any other.
+  unknown,    // None that the VM remembers, but it has had releases under hosts that remembered no work.
 };
-BOOST_DESCRIBE_ENUM(Precedent, none, current, withdrawn, earlier)
+BOOST_DESCRIBE_ENUM(Precedent, none, current, withdrawn, earlier, unknown)
 
 struct Work {
   uint64_t task = 0;     // All but the files.
@@ -37,5 +38,7 @@ Precedent precedent_of(const Work& work, const Releases& kept, const DeviceState
 bool has_room(const DeviceState& state);
 void remember(Journal& journal, const Release& job);
 void remember(Journal& journal, const Releases& kept);  // Those that are jobs, and have run.
+// Before a new release can push one of these out. `for_good` says that no older host can hold the VM again.
+void note_seen(Journal& journal, const Releases& kept, bool for_good);
 
 }  // namespace keel::work

@@ -83,6 +83,7 @@ class Primary {
   Generation generation() const { return group_.generation(); }
   const std::optional<Program>& program() const { return journal_.state().program; }
   Releases releases() const { return releases_in(journal_.state()); }
+  bool knows_restart(uint64_t id) const;
   work::Precedent precedent_of(uint64_t task, const FileContents& contents) const;
   // It has all that the log has now.
   void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);

@@ -45,6 +45,11 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   if (const auto past = past_restarts::find(state, request.id); past && !under_way) {
     return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
   }
+  if (!under_way && past_restarts::has_namesake(state, request.id)) {
+    return done(
+        fail(Errc::conflict,
+             "an earlier restart with this `request` had another program, other files or other settings"));
+  }
   if (const Result<> current = RolloutMark::in(state).admit(request.rollout); !current) return done(current);
   if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   request.sizes = request.sizes.value_or(guest_sizes());
@@ -90,6 +95,10 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   wake();
 }
 
+bool Primary::knows_restart(uint64_t id) const {
+  return (restart_ && restart_->id() == id) || past_restarts::find(journal_.state(), id);
+}
+
 work::Precedent Primary::precedent_of(uint64_t task, const FileContents& contents) const {
   Releases all = releases();
   return work::precedent_of(work::learn(all, task, contents), all, journal_.state());
@@ -125,6 +134,7 @@ Result<Release> Primary::choose_release(const RestartRequest& request) {
   const work::Work wanted = work::learn(all, work::task_of(with.program), *request.contents);
   if (!request.contents->current.empty()) journal_.record(as_event(all));
   work::remember(journal_, all);  // The restart may drop either.
+  work::note_seen(journal_, all, context_.level() >= kEighthLevel);
   if (work::may_be_job(with.program) && !work::has_room(state))
     return fail(Errc::too_large, "the VM has run as many different jobs as it can remember. Use another VM");
 
@@ -140,6 +150,7 @@ Result<Release> Primary::choose_release(const RestartRequest& request) {
               ? work::precedent_of(wanted, all, state)
               : work::Precedent::none) {
     case work::Precedent::none:
+    case work::Precedent::unknown:  // `keel apply` has judged whether it is a job.
       break;
     case work::Precedent::current:
       same = &*all.current;

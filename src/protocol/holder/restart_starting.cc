@@ -51,7 +51,7 @@ void Restart::install_next(const Result<Bytes>& image) {
   }
   all.current = next;
   all.current->in_doubt = next.finished && next.in_doubt && next.run.empty();
-  all.current->not_run = ended && !next.run.empty();
+  all.current->not_run = ended && (!next.run.empty() || (next.number >= all.last_number && !next.in_doubt));
   all.current->finished = all.current->withdrawn = false;
   all.last_number = std::max(all.last_number, next.number);
   journal.record(as_event(all));

@@ -365,6 +365,11 @@ Result<work::Precedent> Node::precedent_of(VmId vm, uint64_t task, const FileCon
   return primary->precedent_of(task, contents);
 }
 
+bool Node::knows_restart(VmId vm, uint64_t id) const {
+  const Primary* primary = parts_->primary(vm);
+  return primary != nullptr && primary->knows_restart(id);
+}
+
 Result<Releases> Node::releases(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();
