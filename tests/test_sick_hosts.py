@@ -185,6 +185,19 @@ def test_a_command_asks_the_primary_across_a_split_though_another_host_is_nearer
     assert {cluster.keel("vm", "show", "teller")["state"] for _ in range(3)} == {"running"}
 
 
+def test_lists_and_status_ask_the_primary_across_a_split(start):
+    cluster = start(hosts=5)
+    for host in ("h1", "h2"):
+        cluster.dev("partition", host, from_=["h3", "h4", "h5"])
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h4"])
+    cluster.send("teller", "count", via=["h1"])
+    for _ in range(3):  # A command picks its host at random.
+        assert [vm["state"] for vm in cluster.keel("vm", "list")["vms"]] == ["running"]
+        status = cluster.keel("status")
+        assert (status["vms"]["running"], status["vms"]["paused"]) == (1, 0)
+        assert {problem["state"] for problem in status["problems"]} == {"running"}
+
+
 def test_commands_leave_a_backup_that_is_cut_from_the_primary(start):
     cluster = start(hosts=3)
     cluster.dev("partition", "h3", from_=["h1"])

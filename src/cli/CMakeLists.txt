@@ -33,6 +33,7 @@ keel_program(keel
     backup/restore.cc
     backup/times.cc
     backup/upkeep.cc
+    beyond_cut.cc
     core_file.cc
     deleting.cc
     doctor.cc

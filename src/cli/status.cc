@@ -1,6 +1,7 @@
 // keel status
 #include <algorithm>
 
+#include "cli/beyond_cut.h"
 #include "cli/cli.h"
 #include "cli/text.h"
 
@@ -147,7 +148,8 @@ std::vector<std::string> unexplained_hosts(ApiClient& api, const std::string& vm
 void add_status_commands(Cli& cli) {
   cli.api_command(cli.root(), "status", "Show quorum, hosts, and VMs that need attention",
                   [&cli](ApiClient& api) {
-                    return api.get("/v1/status").map([&](const Json& status) {
+                    return api.get("/v1/status").map([&](Json status) {
+                      correct_status(cli, api, status);
                       cli.print(status, status_text(status));
                       if (!status.at("unexplained").empty()) cli.set_exit(Exit::failed);
                       if (!status.at("lease_store").at("ok")) cli.set_exit(Exit::no_quorum);

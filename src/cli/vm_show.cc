@@ -1,6 +1,7 @@
 // keel vm list|show|logs
 #include <cstring>
 
+#include "cli/beyond_cut.h"
 #include "cli/cli.h"
 #include "cli/selector.h"
 #include "cli/text.h"
@@ -58,10 +59,21 @@ std::string inbox_text(const Json& vm) {
 
 Result<> list(const Cli& cli, ApiClient& api, const std::string& selector) {
   if (cli.json() && selector.empty()) {  // As it comes: parsing thousands of VMs would double the time.
-    return api.call({.target = "/v1/vms"}).map([](const HttpResponse& all) { fmt::print("{}", all.body); });
+    return api.call({.target = "/v1/vms"}).and_then([&](const HttpResponse& all) -> Result<> {
+      const auto mentions = [&](const char* state) { return all.body.find(state) != std::string::npos; };
+      if (mentions(R"("paused")") || mentions(R"("unknown")")) {
+        return body_json(all).map([&](Json listed) {
+          correct_listing(cli, api, listed);
+          fmt::print("{}\n", to_text(listed));
+        });
+      }
+      fmt::print("{}", all.body);
+      return {};
+    });
   }
-  const Result<Json> listed = select_vms(api, selector, !cli.json());
+  Result<Json> listed = select_vms(api, selector, !cli.json());
   if (!listed) return pass_on(listed);
+  correct_listing(cli, api, *listed);
   if (cli.json()) return listed.map([](const Json& some) { fmt::print("{}\n", to_text(some)); });
   warn_if_partial(*listed);
   if (const size_t count = listed->at("unexplained").size(); count > 0)

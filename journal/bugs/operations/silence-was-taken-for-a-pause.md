@@ -20,8 +20,10 @@ From reading, a listing of hosts that began before the removal could also end af
 | `unknown` whenever fewer than two replicas answer | A VM that has lost two hosts would never be called `paused`, which the released manual promises and exports rely on |
 | Forward the request to another host | It may be cut off too, and a list has VMs on both sides of a cut |
 
-**What remains.** If two of a VM's hosts are cut from all the others, and those keep the lease store, the two look exactly like dead hosts. The API and the lists of the others say `paused`, with the reason that no majority answers.
-Commands on one VM get the truth if they can reach its primary.
+**What remains.** If two of a VM's hosts are cut from all the others, and those keep the lease store, the two look exactly like dead hosts. Those others receive just the same messages in both cases, so their API must give one answer to both. The released manual promises `paused` for two dead hosts,
+and programs wait for it, so it is that, with the reason that no majority answers.
+Commands get the truth if they can reach the primary. `keel vm list` and `keel status` ask the silent hosts of their profile for their own reports, which takes up to 0.5 s more while a VM is paused
+(`test_lists_and_status_ask_the_primary_across_a_split`).
 
 **Tests.** `test_a_removed_host_sends_callers_elsewhere_though_others_still_answer_it`, `test_a_host_that_is_cut_from_a_primary_asks_it_through_others`,
 `test_a_command_asks_the_primary_across_a_split_though_another_host_is_nearer`, and three in `views_test.cc`. Two old tests waited for the wrong `paused` as part of their set-up.
