@@ -41,6 +41,8 @@ Cli::Cli(CLI::App& app) : app_(app) {
   app_.fallthrough();
   app_.add_flag("--json", json_, "Print JSON");
   app_.add_option("--profile", profile_, "The cluster to ask (default: $KEEL_PROFILE, or .keel/profile.toml)")
+      // A script's unset variable must not choose another cluster.
+      ->check([](const std::string& file) { return file.empty() ? "the file's name is empty" : ""; })
       ->type_name("FILE");
 }
 

@@ -130,9 +130,10 @@ struct Lasting {
 // One life of the host.
 class Daemon : Observer {
  public:
-  Daemon(Lasting& lasting, const storage::PlacedFolder& folder)
+  Daemon(Lasting& lasting, const storage::PlacedFolder& folder, std::atomic<bool>& awaits_calls)
       : lasting_(lasting),
         folder_(folder),
+        awaits_calls_(awaits_calls),
         config_(lasting.config),
         tls_(lasting.tls),
         metrics_(lasting.metrics),
@@ -453,7 +454,10 @@ class Daemon : Observer {
       enter(Phase::answering, kRequestWait);
     } else if (phase_ == Phase::answering &&
                (late || router_.open_requests() + front_door_->open_requests() == 0)) {
-      if (clock_.now() < asked_to_stop_at_ + kCallWait && !node_->report().calling_for.empty()) return;
+      if (clock_.now() < asked_to_stop_at_ + kCallWait && !node_->report().calling_for.empty()) {
+        awaits_calls_ = true;
+        return;
+      }
       node_->stop();
       enter(Phase::leaving_evidence, kEvidenceWait);
     } else if (phase_ == Phase::leaving_evidence && (late || node_->stopped())) {
@@ -479,6 +483,7 @@ class Daemon : Observer {
 
   Lasting& lasting_;
   const storage::PlacedFolder& folder_;
+  std::atomic<bool>& awaits_calls_;
   const HostConfig& config_;
   const Tls tls_;
   Metrics& metrics_;
@@ -543,7 +548,9 @@ Result<> run_daemon(const HostConfig& config, const Tls& tls) {
   HttpsServices https;
   if (Result<> loaded = https.load(config); !loaded) return loaded;
   Lasting lasting{config, tls, *outlet_trust, https, *runner};
-  return live(config, [&](const storage::PlacedFolder& folder) { return Daemon(lasting, folder).run(); });
+  return live(config, [&](const storage::PlacedFolder& folder, std::atomic<bool>& awaits_calls) {
+    return Daemon(lasting, folder, awaits_calls).run();
+  });
 }
 
 }  // namespace keel::host

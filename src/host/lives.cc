@@ -49,6 +49,7 @@ class Keeper {
   ~Keeper() { context_.stop(); }
 
   const std::optional<storage::PlacedFolder>& folder() const { return folder_; }
+  std::atomic<bool>& awaits_calls() { return awaits_calls_; }
   bool has_only_copy() const { return folder_ && folder_->files()->has_only_copy(); }
 
   // Takes the folder that the path now leads to, unless it holds one.
@@ -86,7 +87,7 @@ class Keeper {
     timer_.expires_after(delay);
     timer_.async_wait([this](const auto&) {
       const std::unique_lock lock(mending_, std::try_to_lock);
-      if (lock && !has_only_copy()) std::_Exit(EXIT_FAILURE);
+      if (!awaits_calls_.exchange(false) && lock && !has_only_copy()) std::_Exit(EXIT_FAILURE);
       end_after(kLongestStop);
     });
   }
@@ -95,6 +96,7 @@ class Keeper {
   std::optional<storage::PlacedFolder> folder_;  // It changes only under the lock.
   std::optional<Place> disowned_;
   std::mutex mending_;
+  std::atomic<bool> awaits_calls_ = false;
   boost::asio::io_context context_{1};
   boost::asio::signal_set stopping_{context_, SIGTERM, SIGINT};
   boost::asio::steady_timer timer_{context_};
@@ -122,7 +124,9 @@ bool may_pass(const Error& error) {
 Result<> live(const HostConfig& config, const RunLife& life) {
   StopRequest stop;
   Keeper keeper(config);
-  const auto next_life = [&] { return await_store(keeper, stop) ? life(*keeper.folder()) : Ending::stopped; };
+  const auto next_life = [&] {
+    return await_store(keeper, stop) ? life(*keeper.folder(), keeper.awaits_calls()) : Ending::stopped;
+  };
   if (Result<> found = keeper.find(); !found && found.error().code != Errc::not_found) return found;
   Result<Ending> ended = next_life();
   for (bool again = ended && *ended != Ending::stopped; again;) {

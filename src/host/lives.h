@@ -5,6 +5,7 @@
 // It lives only in its store's place. While `data_dir` leads anywhere else, it says why and waits.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "config/host_config.h"
@@ -18,7 +19,9 @@ enum class Ending : uint8_t {
   disowned,  // The host's record names another place.
 };
 
-using RunLife = std::function<Result<Ending>(const storage::PlacedFolder&)>;
+// A stop that takes too long is ended by force. A life sets `awaits_calls` each time that it finds that only
+// calls hold its stop up, for which it has a limit of its own.
+using RunLife = std::function<Result<Ending>(const storage::PlacedFolder&, std::atomic<bool>& awaits_calls)>;
 
 // Runs one life after another, until SIGTERM or SIGINT. It fails if the first life does, or a later one for
 // any reason but the disk's.
