@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import wait_for
 from harness.https_bank import HttpsBank
 from https_receiver import Gate, Receiver, reconfigure
-from open_bugs import open_bug
 from test_files import fail_over
 from test_gateway import ask
 from test_http_outlets import Relay, program  # noqa: F401
@@ -82,7 +81,6 @@ def test_a_daemon_that_is_asked_to_stop_passes_on_its_calls_first(cluster, progr
         cluster.dev("restart", old)
 
 
-@open_bug("the limit of 15 s on a stop cuts the wait for calls short")
 def test_a_daemon_that_is_asked_to_stop_gives_a_call_its_full_time(cluster, program, tmp_path):  # noqa: F811
     with Receiver(cluster, tmp_path) as receiver:
         relay, gate = Relay(cluster, program, receiver=receiver.add_outlets()), Gate()

@@ -14,7 +14,6 @@ import pytest
 from backup_store import await_backups
 from harness import BUILD
 from harness.cluster import run
-from open_bugs import open_bug
 
 KEEL = BUILD / "bin/keel"
 # The commands that inherit an option, and have no use for it.
@@ -105,7 +104,6 @@ def test_each_option_outranks_its_variable(cluster, bucket, tmp_path):
     assert not faults, "\n".join(faults)
 
 
-@open_bug("an empty --profile gives way to KEEL_PROFILE")
 def test_an_empty_profile_does_not_mean_the_variables_cluster(tmp_path):
     """As from `--profile "$STAGING"` in a shell that lacks that variable, and is set up for production."""
     done = subprocess.run([KEEL, "--profile", "", "status"], text=True, capture_output=True, cwd=tmp_path,

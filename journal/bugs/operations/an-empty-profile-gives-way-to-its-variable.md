@@ -6,6 +6,8 @@
 
 **Cause.** `load_profile` takes an empty path for an option that was not given.
 
-**Fix.** None yet.
+**Fix.** The option refuses an empty name.
+
+**Cost.** None.
 
 **Test.** `test_an_empty_profile_does_not_mean_the_variables_cluster`.
