@@ -182,3 +182,5 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The check of calls and the gateway](testing/the-check-of-calls-and-the-gateway.md)
 - [The check of the new mechanisms](testing/the-check-of-the-new-mechanisms.md)
 - [stale-write accused a replica that did not vote](testing/stale-write-false-alarm.md)
+- [Six seeds with sites](testing/six-seeds-with-sites.md)
+- [A seed depended on the heap](testing/a-seed-depended-on-the-heap.md)

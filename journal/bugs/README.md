@@ -13,6 +13,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A dead second address ended the dial to a distant one](swaps/a-dead-second-address-ended-the-dial.md)
 - [A delete dropped committed swaps and calls](swaps/a-delete-dropped-committed-output.md)
 - [A delete ends a busy worker](swaps/a-delete-ends-a-busy-worker.md)
+- [A delete that loses the lease store pauses its VM (open)](swaps/a-delete-in-doubt-pauses-its-vm.md)
 - [A distant host seemed to lose the bank between pings](swaps/a-distant-host-seemed-to-lose-the-bank.md)
 - [A held swap was made for a caller that waited without reading](swaps/a-caller-that-had-not-read-was-paid.md)
 - [A parting swap was dropped because its socket was in an epoll](swaps/a-parting-swap-in-an-epoll-was-dropped.md)
@@ -29,7 +30,6 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An ended VM hid its unsent swaps](swaps/an-ended-vm-hid-unsent-swaps.md)
 - [An outcome that was read and never recorded was on no list](swaps/a-read-outcome-was-on-no-list.md)
 - [An owed call changed its id, and the list kept a stale outcome](swaps/an-owed-call-changed-its-id.md)
-- [`keel-bank conform` passed broken banks](swaps/conform-passed-broken-banks.md)
 - [One bad address of a name stopped all payments](swaps/one-bad-address-stopped-all-payments.md)
 - [One call that was given up hid the first retry](swaps/one-call-given-up-hid-the-first-retry.md)
 - [Payments for a dead outlet held up those for a healthy one](swaps/dead-outlet-held-up-another.md)
@@ -40,21 +40,24 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Swaps that the kernel had accepted were dropped](swaps/accepted-swaps-were-dropped.md)
 - [The first look-up of a name came too late](swaps/the-first-look-up-came-too-late.md)
 - [The first process lost its range of numbers](swaps/the-first-process-lost-its-range.md)
+- [`keel-bank conform` passed broken banks](swaps/conform-passed-broken-banks.md)
 
 ## Clients, requests and replies
 
 - [A 429 after paying freed the key](clients/a-429-after-paying-freed-the-key.md)
+- [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
 - [A closed Python client refused a request that had been paid](clients/resend-refused-after-close.md)
 - [A damaged journal passed as sound](clients/a-damaged-journal-passed-as-sound.md)
 - [A forget that was made was called refused](clients/a-forget-that-was-made-was-called-refused.md)
 - [A forked child destroyed the Python client's journal](clients/forked-child-destroys-journal.md)
+- [A full room for keys went unreported](clients/a-full-room-for-keys-went-unreported.md)
 - [A held request outlived its key](clients/a-held-request-outlived-its-key.md)
 - [A load balancer was misled](clients/a-load-balancer-was-misled.md)
 - [A new journal deleted its neighbour](clients/a-new-journal-deleted-its-neighbour.md)
 - [A number of a reassigned name ran again](clients/a-reassigned-name-ran-again.md)
 - [A paid request got 404](clients/a-paid-request-got-404.md)
 - [A pause refused new keys](clients/a-pause-refused-new-keys.md)
-- [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
+- [A read whose key 0.5.0 had kept ran again](clients/a-kept-read-ran-again-after-an-upgrade.md)
 - [A receipt of 20 KiB became a final 502](clients/large-reply-became-a-502.md)
 - [A request passed for one of its VM's namesake](clients/a-request-passed-for-its-namesakes.md)
 - [A request that was passed on late paid again in a new VM](clients/a-late-request-paid-in-a-new-vm.md)
@@ -63,6 +66,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A stale id shut clients out while etcd was down](clients/a-stale-id-shut-clients-out.md)
 - [A stop during a failover forgot a caller that was away](clients/a-failover-forgot-an-absent-caller.md)
 - [A timeout came together with its outcome](clients/a-timeout-came-with-its-outcome.md)
+- [A token that was signed anew refused a true repeat](clients/a-token-signed-anew-refused-a-repeat.md)
 - [A wrong clock freed a hostname](clients/a-wrong-clock-freed-a-hostname.md)
 - [Abandoning kept the keys of requests that never ran, and missed others](clients/abandoning-kept-keys-and-missed-requests.md)
 - [An abandoned request ran later](clients/an-abandoned-request-ran-later.md)
@@ -71,9 +75,8 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An unknown Transfer-Encoding ran an empty request](clients/unknown-transfer-coding.md)
 - [Asking for a VM's id held requests up](clients/asking-for-an-id-held-requests-up.md)
 - [Callers could hold more than their share](clients/callers-could-hold-more-than-their-share.md)
+- [Each repeat of a key fetched its own reply](clients/each-repeat-fetched-its-own-reply.md)
 - [Headers that came in pieces had no limit](clients/headers-in-pieces.md)
-- [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
-- [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
 - [Large replies pushed each other out](clients/large-replies-pushed-each-other-out.md)
 - [Large replies that follow a small one are forgotten at a failover](clients/large-replies-after-a-small-one-are-forgotten.md)
 - [Later replies pushed a request out](clients/later-replies-pushed-a-request-out.md)
@@ -81,14 +84,23 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [One caller could take a host's connections and memory](clients/one-caller-took-a-whole-host.md)
 - [One crash lost a key's age](clients/one-crash-lost-a-keys-age.md)
 - [Python's `call` repeated a copy](clients/a-python-call-repeated-a-copy.md)
-- [The journal's file held nothing after a crash, and a backup dropped its lock](clients/journal-file-lacks-requests.md)
+- [Replies to another name pushed an unread one out](clients/another-names-replies-pushed-one-out.md)
 - [The Python client overran its timeout after a large reply](clients/a-timeout-was-ignored-behind-large-replies.md)
+- [The journal's file held nothing after a crash, and a backup dropped its lock](clients/journal-file-lacks-requests.md)
 - [The room for keys filled needlessly](clients/the-room-for-keys-filled-needlessly.md)
 - [Two `keel vm send` drew one number](clients/two-sends-drew-one-number.md)
+- [Unfetched replies held the guest, or were forgotten](clients/unfetched-replies-held-the-guest.md)
 - [Waiting requests filled the link](clients/waiting-requests-filled-the-link.md)
+- [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
+- [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
 
 ## Failover and repair
 
+- [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
+- [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
+- [A VM that only makes calls waited for every bank](failover/a-vm-that-only-calls-waited-for-every-bank.md)
+- [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
+- [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
 - [A crash and a reboot together must pause the VM](failover/a-crash-and-a-reboot-together-must-pause.md)
 - [A distant backup, or a slow former primary, held the guest back](failover/distant-or-slow-backup-held-its-guest-back.md)
 - [A failover waits for a slow backup, a copy, or a host without descriptors](failover/failover-waits-for-a-second-copy.md)
@@ -115,11 +127,6 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
 - [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
 - [A very distant backup prevents a failover](failover/a-very-distant-backup-prevents-a-failover.md)
-- [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
-- [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
-- [A VM that only makes calls waited for every bank](failover/a-vm-that-only-calls-waited-for-every-bank.md)
-- [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
-- [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
 - [Equal loss on all links deposed primaries](failover/equal-loss-deposed-primaries.md)
 - [Every link seemed 100 ms slow](failover/every-link-seemed-100-ms-slow.md)
 - [No repair came for a second lost backup, or past a controller's broken link](failover/repair-that-never-came.md)
@@ -143,7 +150,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A full store could not sweep](storage/a-full-store-could-not-sweep.md)
 - [A given-up volume passed for the store's place](storage/a-given-up-volume-passed-for-the-place.md)
 - [A good disk that came back was overwritten](storage/a-good-disk-that-came-back-was-overwritten.md)
-- [A host cannot start on a full XFS that holds a copy of its store](storage/no-start-on-a-full-xfs-beside-a-copy.md)
+- [A host could not start on a full XFS that holds a copy of its store](storage/no-start-on-a-full-xfs-beside-a-copy.md)
 - [A host whose disk hung passed for well, and was chosen first](storage/hung-disk-passed-for-well.md)
 - [A host with a stalled disk never stopped](storage/a-stalled-disk-never-stopped.md)
 - [A late mount set the real store aside](storage/a-late-mount-set-the-real-store-aside.md)
@@ -172,7 +179,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Rebuilds, restores, exports and imports
 
-- [`--replace` gave wrong reasons, or did nothing](recovery/replace-gave-wrong-reasons-or-did-nothing.md)
+- [A copy forgot the hosts that its original had given up](recovery/a-copy-forgot-the-given-up-hosts.md)
 - [A copy from before the first call was not held](recovery/a-copy-from-before-the-first-call-was-not-held.md)
 - [A copy of a copy ran with nothing to accept](recovery/second-copy-runs-unaccepted.md)
 - [A copy took its own mark for another's](recovery/a-copy-took-its-own-mark-for-another.md)
@@ -192,7 +199,9 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A rebuild seated a lost log](recovery/a-rebuild-seated-a-lost-log.md)
 - [A rebuild started a VM that an operator had stopped](recovery/rebuild-starts-a-stopped-vm.md)
 - [A rebuild took two stale replicas for a majority](recovery/rebuild-trusts-two-stale-replicas.md)
+- [A recovered VM was not told of its copy](recovery/a-recovered-vm-was-not-told-of-its-copy.md)
 - [A recovery could give up more than its dry run showed](recovery/recover-can-give-up-more-than-its-dry-run.md)
+- [A replaced original took calls](recovery/a-replaced-original-took-calls.md)
 - [A restore failed on new machines](recovery/a-restore-failed-on-new-machines.md)
 - [A restored VM waited for an outlet that it never had](recovery/restored-vm-waits-for-strange-outlets.md)
 - [A resumed import kept a damaged page](recovery/resumed-import-keeps-damage.md)
@@ -206,31 +215,35 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An import paid open swaps without being started](recovery/copy-pays-before-its-start.md)
 - [An overtaken rebuild exited 0, and every VM stayed paused](recovery/overtaken-rebuild-succeeds.md)
 - [Dropping a copy's memory ran its program](recovery/dropping-a-copys-memory-ran-it.md)
+- [Dropping a recovered VM's memory ran its program](recovery/dropping-a-recovered-vms-memory-ran-it.md)
 - [Given-up hosts went on paying by HTTPS](recovery/given-up-hosts-paid-by-https.md)
 - [Hosts that were given up called another VM](recovery/given-up-hosts-called-another-vm.md)
 - [Replicas that returned after a rebuild were ignored](recovery/returning-replicas-are-ignored.md)
 - [Two lost etcd members of five could not be replaced](recovery/two-of-five-etcd-members-could-not-rejoin.md)
+- [`--replace` gave wrong reasons, or did nothing](recovery/replace-gave-wrong-reasons-or-did-nothing.md)
 - [`vm recover` gave up a replica that was being mended](recovery/recover-gave-up-a-replica-that-was-being-mended.md)
 - [`vm recover` gave up on a passing read error](recovery/recover-gave-up-on-a-passing-read-error.md)
 - [`vm recover` waited for ever for a damaged survivor](recovery/recover-waited-for-a-damaged-survivor.md)
+- [stale-write blamed a host that had just rebooted](recovery/stale-write-blamed-a-rebooted-host.md)
 
 ## The guest's kernel and services
 
+- [A Node job that ended was run again](guests/node-aborts-at-exit.md)
+- [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
 - [A batch of requests waited for minutes](guests/a-batch-waited-for-minutes.md)
 - [A busy thread took SIGTERM](guests/a-busy-thread-took-sigterm.md)
 - [A child's limit on descriptors stopped all requests](guests/a-childs-limit-stopped-all-requests.md)
 - [A closed standard stream ended guests](guests/a-closed-standard-stream-ended-guests.md)
-- [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
 - [A crashed worker's half response was kept](guests/a-crashed-workers-half-response-was-kept.md)
 - [A fork that only read killed its VM](guests/a-fork-that-only-read-killed-its-vm.md)
 - [A health check kept a batch waiting](guests/a-health-check-kept-a-batch-waiting.md)
 - [A kill lost waiting swaps, and left robust mutexes locked](guests/a-kill-bypassed-the-kernel.md)
 - [A killed worker took the next job](guests/a-killed-worker-took-the-next-job.md)
+- [A large request blocked a service after a move](guests/a-large-request-blocked-a-moved-service.md)
 - [A line break could forge a row of a table](guests/a-line-break-forged-a-row.md)
 - [A listing skipped files that were being replaced](guests/a-listing-skipped-replaced-files.md)
 - [A log that linked to /dev/stdout filled the disk](guests/links-to-devices.md)
 - [A long stop makes a supervisor kill its worker](guests/a-long-stop-makes-a-supervisor-kill-its-worker.md)
-- [A Node job that ended was run again](guests/node-aborts-at-exit.md)
 - [A refused malloc unmapped the program's other memory](guests/a-refused-malloc-unmapped-other-memory.md)
 - [A robust mutex in a file stayed locked for the next program](guests/robust-mutex-outlived-its-program.md)
 - [A robust mutex never reported its dead owner](guests/robust-mutex-stays-locked.md)
@@ -241,13 +254,14 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An awaited request was still shut out](guests/an-awaited-request-is-still-shut-out.md)
 - [An early response cut its request off](guests/an-early-response-cut-its-request-off.md)
 - [An idle service was cut too often on a busy host](guests/an-idle-service-was-cut-too-often.md)
+- [An upgrade ended a service with dear requests](guests/an-upgrade-ended-a-service-with-dear-requests.md)
+- [Busy VMs that called each other hung](guests/busy-vms-that-called-each-other-hung.md)
 - [Calls that did not fit kept the disk's room](guests/calls-that-do-not-fit.md)
 - [Calls that ended a guest, or half happened, at its limits](guests/last-ways-for-a-call-to-end-a-guest.md)
 - [Dear requests amid cheap ones ended a service](guests/dear-requests-ended-a-service.md)
 - [Deleted files did not fit twice](guests/deleted-files-did-not-fit-twice.md)
 - [Deleted files kept their room](guests/deleted-files-kept-their-room.md)
 - [Deleting a large or scattered file ended the program](guests/deleting-a-scattered-file.md)
-- [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
 - [File calls half happened when the kernel's memory ran out](guests/file-calls-short-of-memory.md)
 - [Full pipes left the kernel no memory for the next request](guests/pipes-take-the-last-memory.md)
 - [Garbage ended a service whose requests fitted](guests/garbage-ended-a-service.md)
@@ -257,13 +271,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Long polls held up a service](guests/long-polls-held-up-a-service.md)
 - [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
 - [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
-- [mremap killed a program that fitted](guests/mremap-killed-a-program-that-fitted.md)
-- [mremap of a private mapping showed zeros for the file](guests/mremap-shows-zeros.md)
 - [Node's `process.memoryUsage()` threw](guests/node-could-not-read-its-memory.md)
 - [Opening /dev/stdout ignored its flags](guests/dev-stdout-ignored-its-flags.md)
 - [Ordinary programs and roots were refused](guests/ordinary-programs-refused.md)
 - [Private mappings showed stale bytes](guests/private-mappings-showed-stale-bytes.md)
-- [sendfile cut a copy at 64 KiB](guests/sendfile-stops-early.md)
+- [Responses that came together ended a service](guests/responses-that-came-together-ended-a-service.md)
 - [Sleeping handlers passed for long polls, and ended a service](guests/sleepers-passed-for-long-polls.md)
 - [Sockets and set-ID bits ignored users](guests/sockets-and-set-id-bits-ignored-users.md)
 - [Stores to a shared mapping were lost after a failed call](guests/stores-lost-after-a-failed-call.md)
@@ -273,6 +285,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [There was no /dev/shm](guests/there-was-no-dev-shm.md)
 - [Unread bodies pile up after a 202](guests/unread-bodies-pile-up-after-a-202.md)
 - [What a service had sent was dropped when it left](guests/service-leaves-early.md)
+- [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
+- [mremap killed a program that fitted](guests/mremap-killed-a-program-that-fitted.md)
+- [mremap of a private mapping showed zeros for the file](guests/mremap-shows-zeros.md)
+- [sendfile cut a copy at 64 KiB](guests/sendfile-stops-early.md)
 
 ## Restarts, jobs and rollouts
 
@@ -280,12 +296,14 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A computing service was ended before it booked a payment](releases/a-computing-service-was-ended-before-it-booked.md)
 - [A copied batch returned with its root](releases/a-copied-batch-returned-with-its-root.md)
 - [A copy from before the upgrade was made again](releases/a-copy-from-before-the-upgrade-was-made-again.md)
+- [A copy that had been made was refused](releases/a-copy-that-was-made-was-refused.md)
 - [A copy within its limit was refused](releases/a-copy-within-its-limit-was-refused.md)
 - [A cut layer was filled with zeros](releases/a-cut-layer-was-filled-with-zeros.md)
 - [A failed apply left two groups on different releases](releases/a-failed-apply-left-two-groups-apart.md)
 - [A failed apply ran a finished job again](releases/apply-runs-a-finished-job-again.md)
 - [A failed rehearsal passed if the old program wrote much meanwhile](releases/rehearsal-passed-on-a-lost-disk.md)
 - [A going back that had nothing to do was not remembered](releases/going-back-was-not-remembered.md)
+- [A job from before the upgrade ran again](releases/a-job-from-before-the-upgrade-ran-again.md)
 - [A job that had been stopped still failed an apply](releases/a-stopped-job-still-failed-an-apply.md)
 - [A job that handled SIGTERM and finished ran again](releases/job-that-handled-sigterm-ran-again.md)
 - [A job that has waited for a request runs again](releases/a-job-that-waited-for-a-request-runs-again.md)
@@ -293,15 +311,19 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A large root could not be passed on](releases/a-large-root-could-not-be-passed-on.md)
 - [A late apply acted on its old plan](releases/a-late-apply-acted-on-its-old-plan.md)
 - [A mode, a secret or going back ran a job again](releases/a-mode-or-a-secret-ran-a-job-again.md)
+- [A new file shortened the default grace](releases/a-new-file-shortened-the-default-grace.md)
 - [A new image moved HOME](releases/a-new-image-moved-home.md)
 - [A new root kept the old hard links](releases/a-new-root-kept-the-old-hard-links.md)
+- [A new run of an undeclared job never ran](releases/a-new-run-of-an-undeclared-job-never-ran.md)
 - [A new time repeated a copy, and so did age](releases/a-new-time-repeated-a-copy.md)
+- [A new time repeated a restart](releases/a-new-time-repeated-a-restart.md)
 - [A program counted as up before it was loaded](releases/program-was-up-before-it-ran.md)
 - [A program that its host held back counted as up](releases/held-program-counted-as-up.md)
 - [A program was killed while it waited for an outlet](releases/a-silent-outlet-used-up-the-grace.md)
 - [A read error dropped a deleted file](releases/a-read-error-dropped-a-deleted-file.md)
 - [A refused file split a group](releases/a-refused-file-split-a-group.md)
 - [A release that nothing had tried became the way back](releases/an-unprobed-release-became-the-way-back.md)
+- [A renumbered user lost its home](releases/a-renumbered-user-lost-its-home.md)
 - [A repeated apply passed a worker that was down](releases/a-repeated-apply-passed-a-worker-that-was-down.md)
 - [A repeated apply pruned on an untried release](releases/repeated-apply-pruned-on-an-untried-release.md)
 - [A restart beside a slow bank left payments out of the ledger](releases/restart-paid-behind-the-ledger.md)
@@ -320,6 +342,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A second root brought an unlisted disk's batch back](releases/a-second-root-brought-an-unlisted-batch-back.md)
 - [A server that polled for SIGTERM stayed down after a rollback](releases/server-that-polled-for-sigterm-stayed-down.md)
 - [A service passed its rehearsal by making a swap](releases/swap-passed-a-rehearsal.md)
+- [A service that retries was never quiet enough to restart](releases/a-service-that-retries-was-never-quiet.md)
 - [A service that was stopped between two tries lost a payment](releases/a-stopped-service-lost-a-payment.md)
 - [A slow bank kept a restart's grace from ending](releases/a-slow-bank-kept-a-grace-from-ending.md)
 - [A sparse file lost its long name in a root](releases/a-sparse-file-lost-its-long-name.md)
@@ -328,6 +351,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A worker stayed down unreported, and a prompt job paid twice](releases/a-worker-stayed-down-unreported.md)
 - [Alternating jobs never ran again](releases/alternating-jobs-never-ran-again.md)
 - [An apply after a rollback paid twice, or replaced the guest's data](releases/apply-after-a-rollback.md)
+- [An apply at its question pruned a VM that was declared later](releases/an-apply-at-its-question-pruned-a-later-vm.md)
 - [An apply blamed a release for a slow bank, and a VM for an old crash](releases/apply-blames-the-wrong-thing.md)
 - [An apply ended jobs that nobody had named](releases/apply-ended-jobs-that-nobody-had-named.md)
 - [An apply exited with 0 and pruned beside a crashed VM](releases/apply-prunes-beside-a-dead-vm.md)
@@ -344,19 +368,21 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Calls that a restart held after SIGTERM were paid behind the books](releases/held-calls-were-paid-after-sigterm.md)
 - [Going back cut the declared grace short](releases/going-back-cut-the-grace-short.md)
 - [Going back did not return an overwritten ledger](releases/going-back-keeps-the-overwritten-ledger.md)
+- [Going back ended a healthy program, and only then was held](releases/going-back-ended-a-program-before-it-was-held.md)
 - [Going back kept a file that was only opened](releases/going-back-kept-an-opened-file.md)
+- [Going back kept an added file that was only opened](releases/going-back-kept-an-added-file.md)
 - [In a failover, a restart read its program from the operator's machine](releases/restart-read-a-local-file.md)
-- [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
-- [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
 - [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)
 - [Roots and copies lost times](releases/roots-and-copies-lost-times.md)
 - [Small roots cost a host gigabytes, or its commands a minute](releases/roots-that-cost-the-host.md)
 - [The old file could not take back an interrupted overwrite](releases/an-overwrite-kept-the-old-file-from-going-back.md)
+- [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
+- [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
 - [`vm start` exited with 0 although the new program had failed](releases/start-hid-a-failed-restart.md)
 
 ## Operators' commands
 
-- [`--yes=false` deleted](operations/yes-false-deleted.md)
+- [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
 - [A blocked standard error kept keeld from ending](operations/blocked-standard-error-kept-keeld-alive.md)
 - [A change that had been answered was made again](operations/an-answered-change-was-made-again.md)
 - [A closed terminal kept a host uncordoned](operations/a-closed-terminal-kept-a-host-uncordoned.md)
@@ -365,38 +391,47 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A delete that worked ended in doubt](operations/a-delete-that-worked-ended-in-doubt.md)
 - [A drain that had timed out landed after an uncordon](operations/a-timed-out-drain-landed-after-an-uncordon.md)
 - [A drain waited for ever beside a restart that could not go on](operations/drain-waited-for-a-parked-restart.md)
+- [A drill and a finished job paged the operator](operations/a-drill-and-a-finished-job-paged.md)
 - [A former primary vouched for a delete](operations/a-former-primary-vouched-for-a-delete.md)
 - [A host took silence for a pause](operations/silence-was-taken-for-a-pause.md)
 - [A host without the record skipped the guard of a delete](operations/a-host-without-the-record-skipped-the-guard-of-a-delete.md)
 - [A late change undid later ones](operations/a-late-change-undid-later-ones.md)
-- [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
+- [A lost disk raised no alert](operations/no-alert-for-a-lost-disk.md)
 - [A renewal overwrote the hosts' settings](operations/a-renewal-overwrote-the-hosts-settings.md)
 - [A repeated change was answered wrongly](operations/a-repeated-change-was-answered-wrongly.md)
 - [A restart ended a cordon](operations/a-restart-ended-a-cordon.md)
 - [A restart ended a removal](operations/a-restart-ended-a-removal.md)
 - [A restore's last block failed for a VM that makes calls](operations/a-restores-last-block-lacked-calls.md)
 - [A slow create landed after a delete](operations/a-slow-create-lands-after-a-delete.md)
+- [A stop cuts the wait for calls short](operations/a-stop-cuts-the-wait-for-calls-short.md)
 - [A stopped VM was deleted with its swaps while the bank hung](operations/a-stopped-vm-was-deleted-with-its-swaps.md)
 - [A timed-out start could land after a stop](operations/a-timed-out-start-could-land-after-a-stop.md)
 - [A trace forgot its swaps at a crash](operations/a-trace-forgot-its-swaps.md)
 - [A trace showed another request's payment](operations/a-trace-showed-anothers-payment.md)
 - [A waiting drain undid an uncordon](operations/a-waiting-drain-undid-an-uncordon.md)
 - [Advice to delete a VM left out its option](operations/advice-to-delete-left-out-its-option.md)
+- [An empty `--profile` gives way to its variable](operations/an-empty-profile-gives-way-to-its-variable.md)
 - [An exiting host undid `site lost`](operations/an-exiting-host-undid-site-lost.md)
 - [Commands stayed at a backup that was cut from the primary](operations/commands-stayed-at-a-cut-off-backup.md)
 - [Commands stayed with a cut-off host](operations/commands-stayed-with-a-cut-off-host.md)
 - [Commands waited on a host that was cut from the primary](operations/commands-waited-on-a-host-cut-from-the-primary.md)
-- [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
+- [Encrypting a machine uncordoned it](operations/encrypting-a-machine-uncordons-it.md)
 - [Lost output passed for success](operations/lost-output-passed-for-success.md)
 - [Nobody was paged when all of a VM's hosts were down](operations/nobody-was-paged-for-dead-hosts.md)
-- [`ok-to-stop` ignored a joining host](operations/ok-to-stop-ignored-a-joining-host.md)
 - [One SIGTERM to the process group counted as two](operations/one-sigterm-counted-as-two.md)
+- [One of two etcd members that rejoined at once never came up](operations/two-members-rejoined-at-once.md)
+- [Running sites were called down](operations/a-complaining-site-was-called-down.md)
 - [The installed manual had broken links](operations/the-installed-manual-had-broken-links.md)
 - [The tests needed a program that nothing installed](operations/the-tests-needed-faketime.md)
+- [Two hosts that were cut off hid a VM's state](operations/two-cut-off-hosts-hid-a-vms-state.md)
+- [`--yes=false` deleted](operations/yes-false-deleted.md)
+- [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
+- [`ok-to-stop` ignored a joining host](operations/ok-to-stop-ignored-a-joining-host.md)
 - [`vm set` exited with 4 after a change](operations/vm-set-exited-4-after-a-change.md)
 
 ## Certificates, secrets and the audit trail
 
+- [A VM that was made anew lost its hostname's client CA](security/a-recreated-vm-lost-its-client-ca.md)
 - [A gate whose own certificate was revoked learnt no more](security/gate-shut-itself-out.md)
 - [A host that returned served a revoked certificate](security/returning-host-serves-the-revoked.md)
 - [A host went on showing its old certificate, and took another host's](security/old-ticket-after-reload.md)
@@ -420,11 +455,15 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Handshakes go newest first](security/handshakes-newest-first.md)
 - [Many hostnames stalled every host](security/many-hostnames-stalled-every-host.md)
 - [Many secrets stalled a host](security/many-secrets-stalled-a-host.md)
+- [Nothing warned of the gateway's expiring certificate](security/the-gateways-certificate-expired-unannounced.md)
+- [One damaged copy of the audit trail hid actions](security/a-damaged-copy-hid-audited-actions.md)
 - [Repeating a replacement of the authority cut the hosts off](security/repeating-a-replacement-of-the-authority-cut-hosts-off.md)
 - [Repeats of one key stalled a host](security/repeats-of-one-key-stalled-a-host.md)
 - [Replacing the authority needed the key that had just been revoked](security/replacing-the-authority-needed-the-revoked-key.md)
 - [Retired hosts took the audit trail with them](security/retired-hosts-took-audit-lines.md)
 - [Secrets outlived their release, and showed in two places](security/secrets-outlived-their-release.md)
+- [Secrets were hidden after the text had been cut](security/secrets-were-hidden-after-the-cut.md)
+- [The audit trail missed a reading of a console](security/a-reading-hid-behind-a-refused-one.md)
 - [The audit trail omitted early refusals, and cut values](security/audit-trail-omitted-early-refusals.md)
 - [The third new authority replaced nothing](security/the-third-new-authority-replaced-nothing.md)
 
@@ -446,31 +485,39 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 - [A 303 after a payment ended as the kernel's 404](calls/a-redirect-ended-as-a-404.md)
 - [A busy service had all its calls refused](calls/a-busy-service-had-all-calls-refused.md)
+- [A call in doubt left the owed list unread](calls/a-call-in-doubt-left-the-owed-list.md)
 - [A call on the owed list lost its key](calls/an-owed-call-lost-its-key.md)
 - [A held retry outlived its key](calls/a-held-retry-outlived-its-key.md)
 - [A key was forgotten after 1,024 later calls](calls/a-key-was-forgotten-after-1024-calls.md)
+- [A paid call was listed only by its refused try](calls/a-read-entry-showed-the-refused-try.md)
 - [A proxy's 5xx freed a payment's key](calls/a-proxys-5xx-freed-the-key.md)
 - [A quoted credential reached the guest](calls/a-quoted-credential-reached-the-guest.md)
+- [A refusal's id acknowledged its paid retry](calls/a-refusals-id-acknowledged-its-paid-retry.md)
 - [A response that was cut off passed as whole](calls/a-cut-response-passed-as-whole.md)
 - [A retry got a copy of an old refusal](calls/a-retry-got-an-old-refusal.md)
 - [A revoked certificate left calls in doubt](calls/a-revoked-certificate-left-calls-in-doubt.md)
 - [A second use of a key erased the first](calls/a-second-use-erased-a-key.md)
 - [A slow bank lifted a service's concurrency](calls/a-slow-bank-lifted-the-concurrency.md)
 - [A suspended host's clock made an expired key look young](calls/a-suspended-clock-made-a-key-young.md)
+- [An equal retry got 422 after `varying_headers` had changed](calls/an-equal-retry-got-422-after-a-change-of-terms.md)
 - [An outlet's new kind stranded its calls](calls/an-outlets-new-kind-stranded-calls.md)
 - [Another account's payment got the first one's 200](calls/another-accounts-call-got-a-200.md)
 - [Calls ended in doubt needlessly](calls/calls-ended-in-doubt-needlessly.md)
 - [Keel's own key was no UUID](calls/keels-key-was-no-uuid.md)
-- [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
+- [Placement did not count the tables of calls](calls/placement-did-not-count-the-tables.md)
 - [The owed list kept a call's old outcome](calls/the-owed-list-kept-old-outcomes.md)
 - [Unread responses were dropped](calls/unread-responses-were-dropped.md)
+- [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
 
 ## Backups
 
+- [A VM began before it was made](backups/a-vm-began-before-it-was-made.md)
 - [A clock that was a little fast misdated objects](backups/a-clock-a-little-fast-misdated-objects.md)
 - [A damaged newest object left no advice](backups/a-damaged-newest-object-left-no-advice.md)
+- [A host started without its share](backups/a-host-started-without-its-share.md)
 - [A name meant the wrong VM](backups/a-name-meant-the-wrong-vm.md)
 - [A rebuild of the lease store ended backups in silence](backups/a-rebuild-ended-backups.md)
+- [A restart of every host hid the lag](backups/a-restart-of-every-host-hid-the-lag.md)
 - [A restore had stale labels and hostnames](backups/a-restore-had-stale-labels-and-hostnames.md)
 - [A restore of a restored VM did nothing](backups/a-restore-of-a-restored-vm-did-nothing.md)
 - [A restore of a restored VM to a checkpoint did nothing](backups/a-restore-to-a-checkpoint-did-nothing.md)
@@ -480,10 +527,13 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A slow clock dropped history while another host was down](backups/a-slow-clock-won-while-a-host-was-down.md)
 - [A store below a mount point had no guard](backups/a-store-below-a-mount-point-had-no-guard.md)
 - [A wrong clock dropped history, and hid the lag](backups/a-wrong-clock-dropped-history.md)
-- [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
 - [Deleting held copies moved their original's time of deletion](backups/held-copies-moved-a-deletion.md)
 - [Hosts believed the store](backups/hosts-believed-the-store.md)
+- [Late checkpoints undid a deletion](backups/late-checkpoints-undid-a-deletion.md)
 - [Passing errors failed restores and bases, and a stalled sender stayed too long](backups/passing-errors-and-a-stalled-sender.md)
+- [Two clocks had no third](backups/two-clocks-had-no-third.md)
+- [Two lost disks called for a base](backups/two-lost-disks-called-for-a-base.md)
+- [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
 - [`prune` dropped a VM that had come back](backups/prune-dropped-a-vm-that-came-back.md)
 - [`prune` said "dropped" while every byte stayed](backups/prune-said-dropped-of-versions-that-stayed.md)
 - [`verify` checked another store](backups/verify-checked-another-store.md)
