@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_for
 from https_receiver import reconfigure
+from open_bugs import open_bug
 from test_gateway import ask
 from test_http_outlets import c, program  # noqa: F401
 from test_languages import GO, SOURCES, output
@@ -102,3 +103,15 @@ def test_a_vm_lends_no_place_to_one_that_its_calls_do_not_lead_to(c, courier):  
         finally:
             c.keel("vm", "start", last)
         sent.result()
+
+
+@open_bug("VMs that call back wait for ever once both are at their limit of open calls", race=True)
+def test_a_call_back_passes_calls_that_fill_its_outlet(c, courier):  # noqa: F811
+    ring = Ring(c, courier, 2, "--memory", 512)
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(ring.send_together, [(first, 2, bytes(2**20), "?pause") for first in (0, 1)] * 10)
+        try:
+            sent.result(20)
+        finally:
+            for vm in ring.vms:
+                c.keel("vm", "delete", vm, accept_loss=True)

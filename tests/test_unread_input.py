@@ -124,3 +124,19 @@ def test_large_responses_that_are_closed_unread_end_their_calls(c, receiver, col
         assert service.ask(b"24 /plain/statements drop").status == 200
     c.wait_for_vm(service.name, lambda vm: vm["open_calls"] == 0)
     wait_for(lambda: len(c.keel("vm", "swaps", service.name)["swaps"]) == 48, "each outcome to be owed")
+
+
+def test_large_calls_that_wait_for_room_do_not_use_up_the_memory(c, receiver, collector):  # noqa: F811
+    service = Service(c, collector, "--memory", 24, "--outlet", "plain")
+    gate = Gate()
+    receiver.scripts["/v1/files"] = [gate] * 40
+    service.ask(path="/read")
+    with ThreadPoolExecutor() as pool:
+        hashes = pool.submit(service.ask, b"40 /plain/files upload")
+        try:
+            wait_for(lambda: hashes.done() or len(receiver.arrivals["/v1/files"]) >= 8, "the outlet to fill")
+            assert reply_to(c, service.name, "probe/1", b"0 / drop", timeout=30), console(c, service.name)
+        finally:
+            gate.open()
+    assert len(hashes.result().body.split()) == 40
+    assert len({seen.body for seen in receiver.arrivals["/v1/files"] if len(seen.body) > MB}) == 40

@@ -349,6 +349,38 @@ def test_a_dead_outlet_does_not_take_all_the_places(cluster, london, program, cr
             assert all(json.loads(body_of(future))["status"] == 200 for future in waiting)
 
 
+def test_swaps_at_a_dead_outlet_that_no_request_awaits_free_no_places(
+        cluster, london, program, crowd_of):  # noqa: F811
+    with dead_outlet(cluster, london, program, 64) as service, crowd_of(service) as crowd:
+        payments(crowd, range(1, 11), "?path=/swap?outlet=/london")
+        cluster.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 11 and "london" in vm["reason"])
+        assert cluster.keel("vm", "abandon", service.name, client="crowd")["abandoned"] == 10
+        cluster.keel("vm", "set", service.name, concurrency=4)
+        for number in range(11, 21):
+            crowd.send(number, b"", "?path=/hold")
+        open_requests(service, 10)
+        taken(service, 4, of=10)
+        cluster.keel("vm", "abandon", service.name, client="crowd")
+
+
+def test_slow_swaps_keep_their_requests_places(cluster, london, program, crowd_of):  # noqa: F811
+    for host in cluster.hosts:
+        london.tell(host)
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--concurrency", 4, "--outlet", "default",
+                      "--outlet", "london")
+    assert service.swap(number=0, key="first", value="v")[0] == 200
+    cluster.bank("behave", reply_ms=[5000, 5000])
+    with crowd_of(service) as crowd:
+        sent = payments(crowd, range(1, 9), "?path=/swap")
+
+        def all_are_paid():
+            vm = cluster.vm(service.name)
+            assert vm["open_requests"] - vm["queued_requests"] <= 4
+            return all(map(Future.done, sent))
+        wait_for(all_are_paid, "the payments", 120)
+    assert all(json.loads(body_of(future))["status"] == 200 for future in sent)
+
+
 @pytest.mark.parametrize("kib", [0, 1024])
 def test_requests_for_a_dead_outlet_do_not_use_up_the_memory(
         cluster, london, program, crowd_of, kib):  # noqa: F811

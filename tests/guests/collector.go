@@ -1,9 +1,10 @@
 // Takes "COUNT PATH", and makes that many calls side by side. Once it has all their heads, it says so and
 // waits for a request to /read. Then it reads the bodies, the last first, and replies with the hash of each.
-// With "COUNT PATH drop" it closes each body unread.
+// With "COUNT PATH drop" it closes each body unread. With "COUNT PATH upload" each call has 1 MB more.
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -26,8 +27,13 @@ func collect(w http.ResponseWriter, r *http.Request) {
 	var path, how string
 	fmt.Fscan(r.Body, &count, &path, &how)
 	heads := make(chan *http.Response)
+	var attachment []byte
+	if how == "upload" {
+		attachment = bytes.Repeat([]byte("x"), 1000000)
+	}
 	for invoice := 0; invoice < count; invoice++ {
-		go func(body io.Reader) {
+		go func(name io.Reader) {
+			body := io.MultiReader(name, bytes.NewReader(attachment))
 			heads <- must(http.Post(os.Getenv("KEEL_OUTLET_URL")+path, "text/plain", body))
 		}(strings.NewReader(fmt.Sprint(r.Header.Get("Keel-Number"), "/", invoice)))
 	}

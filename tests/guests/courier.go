@@ -1,5 +1,6 @@
 // A request to /OUTLET/REST becomes a call of /REST at that outlet, with the same body. One to / is answered
 // at once. With ?lock, the request first takes the service's one lock. With ?pass, so does the next in the chain.
+// With ?pause, each in the chain first waits for two seconds.
 package main
 
 import (
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 )
 
 var books sync.Mutex
@@ -23,6 +25,9 @@ func must[T any](value T, err error) T {
 func carry(w http.ResponseWriter, r *http.Request) {
 	body := make([]byte, r.ContentLength)
 	must(io.ReadFull(r.Body, body))
+	if r.URL.Query().Has("pause") {
+		time.Sleep(2 * time.Second)
+	}
 	if r.URL.Query().Has("lock") {
 		books.Lock()
 		defer books.Unlock()
@@ -34,6 +39,8 @@ func carry(w http.ResponseWriter, r *http.Request) {
 	next := os.Getenv("KEEL_OUTLET_URL") + r.URL.Path
 	if r.URL.Query().Has("pass") {
 		next += "?lock"
+	} else if r.URL.Query().Has("pause") {
+		next += "?pause"
 	}
 	response := must(http.Post(next, "text/plain", bytes.NewReader(body)))
 	defer response.Body.Close()

@@ -20,4 +20,7 @@ A VM cannot call itself through an outlet, so that needs nothing.
 
 **What is left.** A cycle still waits if a service really has no memory for one more request. `keel status` then says so.
 
-**Tests.** `tests/test_call_cycles.py`, and `PlacesTest`.
+It also waits if handlers call back, and both VMs are at their limit of open calls, which is 8 MiB or 1,024 shared among the outlets. That is open, and no fix has been built. Room that is kept for calls back
+would not do, since the kernel cannot tell which request a call is for. Refusing a call that has waited would fail calls to a VM that is only stopped, unless the holders first prove the ring closed.
+
+**Tests.** `tests/test_call_cycles.py`, `PlacesTest`, and the simulator's `CallCycle` and `CallCycleStorm`. `test_a_call_back_passes_calls_that_fill_its_outlet` is expected to fail.

@@ -15,4 +15,8 @@ fills, and stop once the dead bank's have filled the memory.
 ahead of it, and a request that the program has accepted cannot be taken back. So any room that is kept for it can go to one more for the dead bank.
 A path of its own lets it pass. `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds` shows this, and is expected to fail.
 
+Two more ways were weighed, and not built. To keep some memory for the latest requests only puts the end off, since any of them may be for the dead bank.
+To refuse new swaps at a dead outlet would free their requests. But it would fail payments that now succeed once the bank is back, as `test_requests_for_a_dead_outlet_do_not_use_up_the_memory` requires,
+and could leave a transfer with its debit alone.
+
 **Test.** `HeadroomTest.RequestsAtOneOutletDoNotHoldUpThoseForAnother`.

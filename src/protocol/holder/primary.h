@@ -207,6 +207,7 @@ class Primary {
 
   // primary_admission.cc
   Places places() const;
+  uint64_t outputs_at_dead_outlets() const;
   void lend_place();
   void tick_admission();
   std::string why_requests_wait() const;  // Empty unless one has waited for a place or for memory.
@@ -253,6 +254,7 @@ class Primary {
   std::unique_ptr<Calls> calls_;
   Lifetime questions_life_;  // Of those to calling VMs.
   CallCycles cycles_{context_, local_.meta().name};
+  StuckRequests stuck_requests_;
   Time lent_at_ = context_.now();
   Pacer pacer_;
   std::deque<Held> held_;

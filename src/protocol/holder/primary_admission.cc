@@ -21,17 +21,23 @@ Places Primary::places() const {
   places.untaken = inbox_.given_untaken();
   places.guarded = is_guarded(state);
   for (const auto& [outlet, stream] : state.streams) places.open_swaps += stream.swaps.size();
+  places.at_dead_outlets = stuck_requests_.at_most(state);
+  return places;
+}
+
+uint64_t Primary::outputs_at_dead_outlets() const {
+  const DeviceState& state = journal_.state();
   // If all outlets are dead, more requests would only wait too.
   const auto is_dead = [this](const std::string& outlet) {
     return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.in_trouble(outlet)
                                                              : calls_->stuck_at(outlet) > 0;
   };
-  if (state.outlets.size() == 1 || std::ranges::all_of(state.outlets, is_dead)) return places;
+  if (state.outlets.size() == 1 || std::ranges::all_of(state.outlets, is_dead)) return 0;
+  uint64_t outputs = 0;
   for (const std::string& outlet : state.outlets) {
-    if (is_dead(outlet))
-      places.at_dead_outlets += state.stream(outlet).swaps.size() + calls_->stuck_at(outlet);
+    if (is_dead(outlet)) outputs += state.stream(outlet).swaps.size() + calls_->stuck_at(outlet);
   }
-  return places;
+  return outputs;
 }
 
 // The latest call is the likeliest to be at the end of a chain, so that the fewest loans undo a knot.
@@ -56,6 +62,7 @@ void Primary::tick_admission() {
   cycles_.refresh(std::ranges::all_of(waiting, is_callees) ? CallCycles::Counts{} : calls);
 
   const DeviceState& state = journal_.state();
+  stuck_requests_.note_outputs(outputs_at_dead_outlets(), state);
   if (context_.leases.seal() && context_.level() < kSeventhLevel && old_kernel_.value_or(false) &&
       !handing_over_ && serves_http() && declared_concurrency(state) == 0 && !is_guarded(state))
     journal_.record(guard_event(true));

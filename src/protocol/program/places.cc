@@ -44,6 +44,17 @@ device::Extension guard_event(bool guarded) {
   return {extension::kGuarded, "", guarded ? protobuf::encode(std::vector<uint32_t>{1}) : ""};
 }
 
+void StuckRequests::note_outputs(uint64_t outputs, const DeviceState& state) {
+  if (std::exchange(outputs_, outputs) < outputs && !state.open.empty())
+    last_ticket_ = state.open.rbegin()->first;
+}
+
+uint64_t StuckRequests::at_most(const DeviceState& state) const {
+  if (outputs_ == 0) return 0;
+  return std::min<uint64_t>(outputs_,
+                            std::distance(state.open.begin(), state.open.upper_bound(last_ticket_)));
+}
+
 uint64_t Places::count() const {
   return declared != 0 ? declared : std::max(kFewestByDefault, memory_bytes / kMemoryPerPlace);
 }

@@ -16,12 +16,24 @@ device::Extension concurrency_event(uint32_t concurrency);
 bool is_guarded(const DeviceState& state);
 device::Extension guard_event(bool guarded);
 
+// One request may have many outputs at a dead outlet, and they stay there if it gives up. But only a request
+// that was open when their number last rose can be waiting for any.
+class StuckRequests {
+ public:
+  void note_outputs(uint64_t outputs, const DeviceState& state);
+  uint64_t at_most(const DeviceState& state) const;
+
+ private:
+  uint64_t outputs_ = 0;
+  uint64_t last_ticket_ = 0;
+};
+
 // A service as it is at one moment.
 struct Places {
   uint32_t declared = 0;
   uint64_t memory_bytes = 0;
   uint64_t free_bytes = 0;
-  // Open swaps at outlets that are held up, if the program has another that is not.
+  // Requests that may be waiting for a dead outlet, if the program has another that works.
   uint64_t at_dead_outlets = 0;
   bool guarded = false;
   uint64_t open_swaps = 0;

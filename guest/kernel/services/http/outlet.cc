@@ -16,6 +16,7 @@
 #include "kernel/services/http/large_response.h"
 #include "kernel/services/http/owed.h"
 #include "kernel/services/http/swap_book.h"
+#include "kernel/threads.h"
 #include "protocol/program/outlets.h"
 #include "vm/call_frames.h"
 
@@ -29,6 +30,12 @@ constexpr size_t kMostUnanswered = size_t{2} * KEEL_MAX_OPEN_SWAPS;  // On one c
 std::map<size_t, SwapBook> books;  // By their places in the program's list of outlets.
 std::map<std::string, SwapBook*> books_by_path;
 std::map<std::string, CallDesk> desks;  // By path.
+
+// Requests' bodies are collected here, and wait here for room at their outlets. While they take too much
+// memory only one grows, and the program keeps the rest of the others.
+class Client;
+UnreadBytes large_bodies;
+const Client* favoured = nullptr;
 
 size_t most_body_bytes() { return desks.empty() ? kMostFormBytes : limits::kCallBody; }
 
@@ -94,10 +101,14 @@ class Client final : public SocketServer {
     };
   }
 
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client() { drop_body(); }
+
   int64_t take(std::string_view bytes) override {
     size_t taken = 0;
     try {
-      while (taken < bytes.size() && !closing_ && has_room())
+      while (taken < bytes.size() && !closing_ && has_room() && !pauses())
         taken += take_part(bytes.substr(taken, kParsedAtOnce));
     } catch (const std::bad_alloc&) {
       if (taken == 0) throw;
@@ -107,7 +118,8 @@ class Client final : public SocketServer {
   }
 
   bool has_room() const override {
-    return closing_ || (!room_.is_linked() && unsent_.empty() && unanswered_.size() < kMostUnanswered);
+    return closing_ ||
+           (!room_.is_linked() && !paused_ && unsent_.empty() && unanswered_.size() < kMostUnanswered);
   }
 
   void note_read(size_t count) override {
@@ -142,6 +154,7 @@ class Client final : public SocketServer {
       closing_ = true;
     }
     full_ |= !has_room();
+    if (paused_) closing_ || body_may_grow() ? paused_.reset() : reaction_.later();
     for (decision_.reset(); send() && !unanswered_.empty();) {
       Answer& next = unanswered_.front();
       if (!next.is_ready()) {
@@ -154,13 +167,36 @@ class Client final : public SocketServer {
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
-    if (std::exchange(full_, false)) socket_->wake_writer();
+    if (!paused_ && std::exchange(full_, false)) socket_->wake_writer();
     if (closing_ && unanswered_.empty() && unsent_.empty() && !large_ && !std::exchange(closed_, true))
       socket_->shutdown(SHUT_WR);
     return true;
   }
 
  private:
+  bool pauses() {
+    if (body_taken_ <= kParsedAtOnce || held_back_) return false;
+    body_charge_ = large_bodies.add(body_taken_);
+    if (body_may_grow()) return false;
+    paused_.emplace();
+    reaction_.soon();
+    return true;
+  }
+
+  // One thread may write several bodies by turns, so the favour passes on when all have blocked.
+  bool body_may_grow() const {
+    if (favoured == this || large_bodies.has_room_for(0)) return true;
+    if (favoured == nullptr || (!favoured->held_back_ && !has_ready_thread())) favoured = this;
+    return favoured == this;
+  }
+
+  void drop_body() {
+    std::string().swap(body_);
+    body_taken_ = 0;
+    body_charge_.reset();
+    if (favoured == this) favoured = nullptr;
+  }
+
   // Gives how many of the bytes it has taken, which is none if they complete a form that must wait. It parses
   // on a copy, so that such a write, or one that finds no memory, changes nothing. A body is too large to
   // copy for each part, and is cut back instead.
@@ -178,8 +214,7 @@ class Client final : public SocketServer {
       }
       held_back_.reset();
       reader_ = HttpReader<true>(most_body_bytes());
-      std::string().swap(body_);
-      body_taken_ = 0;
+      drop_body();
       return bytes.size() - reader.unparsed();
     }
     if (progress != Progress::waiting) {
@@ -281,6 +316,8 @@ class Client final : public SocketServer {
   bool full_ = false;     // The program may have found no room to write, and has yet to be woken.
   Watch room_;            // In a book's queue while a form waits for that.
   std::optional<owed::HeldBack> held_back_;  // Until that form has been written.
+  std::optional<owed::HeldBack> paused_;     // Until its body may grow.
+  UnreadBytes::Charge body_charge_;
   Watch asleep_;
   std::list<Answer> unanswered_;
   std::optional<Reaction> decision_;  // Of the first of those.
