@@ -139,21 +139,22 @@ def test_an_undeclared_job_that_was_not_run_again_uses_up_no_run(c, job, naming,
     assert apply(c, file) == (paid, False)
 
 
-def test_a_request_names_its_restart_whatever_its_files_times(c, root):  # noqa: F811
-    def restart(name):
-        with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
-            tar.add(root, ".")
-        answer = c.call("POST", f"/v1/vms/job/restart?program=/app&request={name}", archive.getvalue(),
-                        patience=60, timeout=120)
-        return answer.status, payments(c)
+def restart(cluster, root, name):
+    with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+        tar.add(root, ".")
+    answer = cluster.call("POST", f"/v1/vms/job/restart?program=/app&request={name}", archive.getvalue(),
+                          patience=60, timeout=120)
+    return answer.status, payments(cluster)
 
+
+def test_a_request_names_its_restart_whatever_its_files_times(c, root):  # noqa: F811
     c.keel("vm", "create", "job", "--root", root, "--program", "/app", "--disk", 32, "--kind", "job", "--",
            "swap=alice", "exit=0")
     assert payments(c) == 1
     (root / "batch").write_text("february")
-    assert restart("february") == (200, 2)
+    assert restart(c, root, "february") == (200, 2)
     os.utime(root / "batch", (1e9, 1e9))  # As after a fresh checkout.
-    assert restart("february") == (200, 2)
+    assert restart(c, root, "february") == (200, 2)
     (root / "batch").write_text("march")
-    assert restart("february") == (409, 2)
-    assert restart("march") == (200, 3)
+    assert restart(c, root, "february") == (409, 2)
+    assert restart(c, root, "march") == (200, 3)

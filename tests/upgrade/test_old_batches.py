@@ -1,12 +1,14 @@
 """No batch or job that began before an upgrade is begun again after it."""
 
+import os
 import shutil
 
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_apply import write_vms
-from test_apply_jobs import payments
+from test_apply_jobs import payments, restart
 from test_restart import REFUSED, STARTER, keel
 from test_root_growth import filer_root
 from upgrade.test_old_roots import upgrade_together
@@ -52,3 +54,31 @@ def test_a_job_that_ran_before_the_upgrade_does_not_run_again(site, tmp_path, mo
     assert apply("jan") == (REFUSED, 0)
     assert apply("apr", run="apr") == (0, 1)
     assert apply("may") == ((REFUSED, 0) if "mar" in months else (0, 1))
+
+
+def repeat_after_the_upgrade(site, root, times):  # noqa: F811
+    c = site.cluster
+    root.mkdir()
+    shutil.copy(STARTER, root / "app")
+    site.keel("vm", "create", "job", "--root", root, "--program", "/app", "--disk", 32, "--kind", "job",
+              *PLACES, "--", "swap=alice", "exit=0")
+    payments(c)
+    (root / "batch").write_text("february")
+    os.utime(root / "batch", (1, 1))
+    first = restart(c, root, "february")
+    upgrade_together(site)
+    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["protected"], timeout=120)
+    c.keel("host", "raise-level")
+    os.utime(root / "batch", times)
+    return [first, restart(c, root, "february")]
+
+
+@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
+def test_a_restart_from_before_the_upgrade_is_recognised(site, tmp_path):  # noqa: F811
+    assert repeat_after_the_upgrade(site, tmp_path / "root", (1, 1)) == [(200, 2)] * 2
+
+
+@open_bug("a restart from below level 8 is made again under the same request, if its files' times differ")
+@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
+def test_a_restart_from_before_the_upgrade_is_recognised_with_other_times(site, tmp_path):  # noqa: F811
+    assert repeat_after_the_upgrade(site, tmp_path / "root", (2, 2)) == [(200, 2)] * 2

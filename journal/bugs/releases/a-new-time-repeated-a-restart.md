@@ -14,3 +14,6 @@ below level 8 is known only by the same bytes.
 in 2^24.
 
 **Test.** `test_a_request_names_its_restart_whatever_its_files_times` in tests/test_apply_jobs.py.
+
+**Still open** for a restart from below level 8: `test_a_restart_from_before_the_upgrade_is_recognised_with_other_times` in
+tests/upgrade/test_old_batches.py is expected to fail.
