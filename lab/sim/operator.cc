@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRepeatAfter = 500ms;
 constexpr uint32_t kServicePlaces =
     100;  // Requests that wait for the bank leave some, and each has room for a swap.
+constexpr uint32_t kRingPlaces = 2;
 constexpr auto kIgnore = [](const auto& /*result*/) {};
 
 std::vector<HostId> member_hosts(const VmRecord& record) {
@@ -47,11 +48,14 @@ void Operator::create(const std::string& vm, ImageSizes sizes, std::vector<HostI
 
 Environment Operator::choose_settings(const std::string& vm) {
   if (makes_calls) {
-    const std::string for_calls = fmt::format("{},{},{}", kPlainOutlet, kKeyedOutlet, kVmOutlet);
+    const bool in_ring = vm.starts_with(kRing);
+    const std::string to_vm =
+        in_ring ? fmt::format("{}{}", kRing, (vm.back() - '0' + 1) % ring_size) : kVmOutlet;
+    const std::string for_calls = fmt::format("{},{},{}", kPlainOutlet, kKeyedOutlet, to_vm);
     Environment settings{fmt::format("{}={},{}", kOutletsVariable, kDefaultOutlet, for_calls),
                          fmt::format("{}={}", kHttpOutletsVariable, for_calls)};
     world_.habits.service_vm = std::string(kCallee);
-    if (vm != kCallee) return settings;
+    if (vm != kCallee && !in_ring) return settings;
     settings.push_back(fmt::format("{}=8080", http_guest::kPortVariable));
     // A simulated guest cannot say what it is owed, so each restart would wait for an operator.
     settings.push_back(fmt::format("{}=1", declared::kReconcilesVariable));
@@ -76,7 +80,9 @@ void Operator::create_on(const std::string& vm, ImageSizes sizes, const std::vec
                         .image = first.image,
                         .program = {.sha256 = first.program.sha256, .environment = choose_settings(vm)},
                         .executable = first.executable,
-                        .concurrency = vm == world_.habits.service_vm ? kServicePlaces : 0},
+                        .concurrency = vm == world_.habits.service_vm ? kServicePlaces
+                                       : vm.starts_with(kRing)        ? kRingPlaces
+                                                                      : 0},
                        kIgnore);
   });
 }

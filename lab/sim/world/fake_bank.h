@@ -76,7 +76,9 @@ class BankOutlets final : public Outlets {
   CallOutlet* for_calls(const std::string& name) override {
     return name == kPlainOutlet ? &plain_ : name == kKeyedOutlet ? &keyed_ : nullptr;
   }
-  std::string callee_of(const std::string& name) const override { return name == kVmOutlet ? kCallee : ""; }
+  std::string callee_of(const std::string& name) const override {
+    return name == kVmOutlet ? kCallee : name.starts_with(kRing) ? name : "";
+  }
 
  private:
   OutletNames names_;

@@ -3,6 +3,8 @@
 #include "base/lifetime.h"
 #include "sim/world/fake_disk.h"
 
+#include "sim/world/fake_receiver.h"
+
 namespace keel::sim {
 
 class FakeMachines::Runner final : public Machine {
@@ -81,7 +83,9 @@ class FakeMachines::Runner final : public Machine {
   }
 
  private:
-  bool is_service() const { return start_.name == host_.habits_.service_vm; }
+  bool is_service() const {
+    return start_.name == host_.habits_.service_vm || start_.name.starts_with(kRing);
+  }
   bool resumed() const { return run_.resumed_from.number > 0; }
   bool leased() const { return sim_.now() < run_.may_run_until; }
   bool may_cut() const {
@@ -90,7 +94,7 @@ class FakeMachines::Runner final : public Machine {
             bytes_cut_ < pace_.output_bytes);
   }
   bool may_run() const {
-    return resumed() && leased() && !guest_.exited() &&
+    return resumed() && leased() && !guest_.exited() && reply_bytes_ <= pace_.reply_bytes &&
            (!guest_.has_run() ||
             guest_.dirty_bytes() < pace_.epoch_bytes * (inputs_.empty() ? 1 : Pace::kOverdraft));
   }
@@ -181,6 +185,7 @@ class FakeMachines::Runner final : public Machine {
     epoch.last = last;
     run_.epochs.push_back(id);
     bytes_cut_ += epoch.changes.size();
+    for (const GuestReply& reply : epoch.replies) reply_bytes_ += reply.body.size();
     sim_.trace("{} guest {} cuts epoch {}: took {}, {} swaps, {} replies{}", run_.host, start_.name, id,
                epoch.inputs_taken, epoch.swaps.size(), epoch.replies.size(), last ? ", last" : "");
     if (last) stop();
@@ -203,6 +208,7 @@ class FakeMachines::Runner final : public Machine {
   Time deadline_ = Time::min();
   Pace pace_;
   uint64_t bytes_cut_ = 0;
+  uint64_t reply_bytes_ = 0;
   Duration told_at_{};
   bool waking_ = false;
   bool resuming_ = false;

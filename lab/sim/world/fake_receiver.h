@@ -15,6 +15,8 @@ inline constexpr const char* kKeyedOutlet = "keyed";
 // This one leads to a VM instead.
 inline constexpr const char* kVmOutlet = "peer";
 inline constexpr const char* kCallee = "y";
+// VMs whose names are this and a digit are services, and each has an outlet of its name.
+inline constexpr const char* kRing = "ring";
 
 class FakeReceiver {
  public:

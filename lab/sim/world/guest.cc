@@ -37,9 +37,13 @@ constexpr size_t kCallsMadeAt = first_swap_at(kOutlets.size());
 constexpr size_t kOpenTicketsAt = kCallsMadeAt + 8;
 static_assert(kOpenTicketsAt + 8 <= kPageSize);
 
+// Requests that wait for their calls are in the second book, since a guest that calls swaps only at the
+// first.
+size_t relay_at(uint32_t slot) { return slot_of(1, slot); }
+
 // A call's ticket has all that the guest must remember of it.
 struct Ticket {
-  uint16_t order;
+  uint16_t order;  // For a relay, its slot.
   uint16_t gives_up : 1;
   uint16_t payment : 15;
   uint32_t count;
@@ -171,6 +175,8 @@ void Guest::take_call(const GuestRequest& request) {
   const uint32_t payment = how.payment;
   if (!how.reads && !note_taken(order_for_payment(payment)))
     return sim_.fail("payment {} reached its callee twice", payment);
+  if (habits_.relays && payment % kMostHops > 0)
+    return relay(request.ticket, kForCaller + payment, payment - 1);
   how.settles ? issue_swap(0, request.ticket, kForCaller + payment) : respond(request.ticket, payment);
 }
 
@@ -188,6 +194,8 @@ void Guest::take_request(const GuestRequest& request) {
   scribble(order->pages);
   if (order->kind == Order::Kind::settle)
     return issue_swap(order->outlet % outlets_.size(), request.ticket, order->id);
+  if (order->kind == Order::Kind::relay)
+    return relay(request.ticket, order->id, order->id * kMostHops + order->outlet - 1);
   reply(request.ticket, order->id, "done");
   if (order->kind == Order::Kind::call) make_call(order->id, std::bit_cast<CallOrder>(order->outlet));
   if (order->kind == Order::Kind::exit) {
@@ -229,6 +237,22 @@ void Guest::make_call(uint32_t order, CallOrder how) {
   if (how.gives_up) epoch_.calls.push_back({CallStep::unattended, ticket});
 }
 
+void Guest::relay(uint64_t ticket, uint64_t order, uint32_t payment) {
+  for (uint32_t slot = 0; slot < kMaxOpenSwaps; ++slot) {
+    if (read<Slot>(kHome, relay_at(slot)).ticket != 0) continue;
+    write(kHome, relay_at(slot), Slot{ticket, order});
+    return make_call(slot, {.payment = payment, .to_vm = true});
+  }
+  sim_.fail("the guest was given more requests than it has room for");
+}
+
+void Guest::end_relay(uint32_t slot) {
+  const auto [ticket, order] = read<Slot>(kHome, relay_at(slot));
+  write(kHome, relay_at(slot), Slot{});
+  const auto number = static_cast<uint32_t>(order);
+  order >= kForCaller ? respond(ticket, number) : reply(ticket, number, "relayed");
+}
+
 void Guest::take_answer(const CallAnswer& answer) {
   const auto ticket = std::bit_cast<Ticket>(answer.ticket);
   VmAudit& audit = audit_.vm(vm_);
@@ -243,8 +267,11 @@ void Guest::take_answer(const CallAnswer& answer) {
     audit_.released(epoch, "promise 1: a response reached another VM");
     if (number_after("Payment: ", epoch) != ticket.payment)
       sim_.fail("order {} got another's response", ticket.order);
+  } else if (habits_.relays && answer.offset == 0) {
+    sim_.fail("a relay got '{:.300}'", answer.piece.view());
   }
   if (!answer.is_last()) return;
+  if (habits_.relays) end_relay(ticket.order);
   write(kHome, kOpenTicketsAt, audit.open_tickets = read<uint64_t>(kHome, kOpenTicketsAt) - answer.ticket);
   if (answer.verdict != SwapVerdict::open && ticket.gives_up == 0 && !habits_.never_rests)
     epoch_.calls.push_back({CallStep::consumed, answer.ticket});

@@ -12,13 +12,17 @@ namespace keel::sim {
 
 // The body of a request.
 struct Order {
-  enum class Kind : uint8_t { echo, settle, exit, call };
+  enum class Kind : uint8_t { echo, settle, exit, call, relay };
 
   uint32_t id = 0;  // Below kMaxOrders, and unique for its VM.
   Kind kind = Kind::echo;
   uint32_t pages = 0;   // To dirty on the way.
-  uint32_t outlet = 0;  // Counted round the program's list. For a call, a CallOrder.
+  uint32_t outlet = 0;  // Counted round the program's list. For a call, a CallOrder. For a relay, its hops.
 };
+
+// A relay calls the next VM of its ring, which does the same for so many hops. Each answers only after its
+// call.
+inline constexpr uint32_t kMostHops = 4;
 
 struct CallOrder {
   uint32_t payment : 26 = 0;
@@ -42,6 +46,7 @@ struct Habits {
   std::string service_vm;       // This one has an HTTP port, so its rehearsals get made-up outcomes.
   uint32_t response_bytes = 0;  // That it adds to its response to another VM.
   bool never_rests = false;     // So it never says that it has consumed the outcome of a call.
+  bool relays = false;          // Every call is a relay's, whose payment also counts the hops that are left.
 };
 
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;
@@ -114,6 +119,8 @@ class Guest {
   bool note_taken(uint32_t order);  // False if it has been before.
   void take_outcome(const Outcome& outcome);
   void make_call(uint32_t order, CallOrder how);
+  void relay(uint64_t ticket, uint64_t order, uint32_t payment);
+  void end_relay(uint32_t slot);
   void take_answer(const CallAnswer& answer);
   void issue_swap(uint32_t outlet, uint64_t ticket, uint64_t order);
   void reply(uint64_t ticket, uint32_t order, std::string_view text);
