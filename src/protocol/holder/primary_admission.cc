@@ -19,7 +19,8 @@ Places Primary::places() const {
   if (const std::optional<Vitals> vitals = machine_ ? machine_->vitals() : std::nullopt)
     places.free_bytes = vitals->free_bytes;
   places.untaken = inbox_.given_untaken();
-  places.guarded = is_guarded(state);
+  // A new holder gives requests before a tick has recorded the mark.
+  places.guarded = is_guarded(state) || (context_.level() < kSeventhLevel && old_kernel_.value_or(false));
   for (const auto& [outlet, stream] : state.streams) places.open_swaps += stream.swaps.size();
   places.at_dead_outlets = stuck_requests_.at_most(state);
   return places;

@@ -92,7 +92,8 @@ bool Places::passes_guard(const Demand& demand) const {
   const uint64_t all = demand.all.requests;
   if (!guarded || declared != 0 || all <= kFewestByDefault) return true;
   const uint64_t unseen = demand.waited >= kGuardedWait ? untaken + 1 : all - std::min(all - 1, open_swaps);
-  return (unseen + 1) * kGuardedMemory <= free_bytes;
+  const uint64_t for_garbage = all * kMemoryPerPlace;
+  return std::max((unseen + 1) * kGuardedMemory, for_garbage) <= free_bytes;
 }
 
 // Loans go one at a time, so that the free memory shows what the last one took. Several requests may wait for

@@ -52,8 +52,8 @@ TEST(PlacesTest, AGuardedServiceGetsMoreThanEightOnlyWhileMuchIsFree) {
   EXPECT_EQ(given(places), 8);
   EXPECT_TRUE(places.admit({.all = {9}, .own = {9}, .waited = 30s}));
   places.open_swaps = 8;
-  EXPECT_EQ(given(places), 13);
-  places.free_bytes = 15 * MiB;
+  EXPECT_EQ(given(places), 12);
+  places.free_bytes = 30 * MiB;
   EXPECT_EQ(given(places), 8);
   places.declared = 16;
   EXPECT_EQ(given(places), 16);
