@@ -99,12 +99,20 @@ def test_the_owed_list_follows_a_call_that_is_repeated_or_resolved(c, relay):
     assert outcomes(c, relay) == ["made", "answered", "made", "refused"]
 
 
-def test_an_unread_refusal_waits_through_retries_that_leave_too(relay):
-    place = relay.place(response(402))
+@pytest.mark.parametrize("status", [402, 429])
+def test_an_unread_refusal_waits_through_retries_that_leave_too(relay, status):
+    place = relay.place(response(status))
     for _ in range(3):
         relay.call_and_leave(place, key="k")
         relay.await_answers()
-    assert (relay.call(place, key="k").status, len(place.arrivals)) == (402, 1)
+    assert (relay.call(place, key="k").status, len(place.arrivals)) == (status, 1)
+
+
+@pytest.mark.parametrize("keep", [False, True])
+def test_a_retry_is_sent_once_its_program_has_read_the_status_429(relay, keep):
+    place = relay.place(response(429, b"later"))
+    relay.call_and_leave(place, key="k", keep=keep, reads=len("HTTP/1.1 429"))
+    assert (relay.call(place, key="k").status, len(place.arrivals)) == (201, 2)
 
 
 def test_a_signers_account_counts_but_not_its_signature_or_a_balancers_cookie(c, receiver, program):
@@ -193,8 +201,8 @@ def test_a_call_that_was_paid_at_its_retry_is_among_those_read(c, relay):
 def test_the_id_of_a_refusal_does_not_acknowledge_its_paid_retry(c, relay, by_next_program):
     relay.restart("--restart", "always", "--reconciles")
     place = relay.place(response(429), response(201))
-    for tries in range(2):  # The second is given the stored 429.
-        relay.call_and_leave(place, key="k")
+    for tries in range(2):  # The second reads the status of the stored 429.
+        relay.call_and_leave(place, key="k", reads=tries * len("HTTP/1.1 429"))
         relay.await_answers()
         if by_next_program and tries == 0:
             crash(c, relay)

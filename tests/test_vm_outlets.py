@@ -14,6 +14,7 @@ from test_files import fail_over
 from test_gateway import program as callee_program  # noqa: F401
 from test_http_outlet_faults import freeze_primary
 from test_http_outlets import MIB, Relay, program  # noqa: F401
+from test_owed_swaps import acknowledge
 from test_restart import REFUSED, keel
 from test_services import Service
 
@@ -77,6 +78,28 @@ def test_the_callee_reads_the_whole_request_and_who_made_it(c, pair):
     assert c.call("POST", f"{inbox}?owner=client:east", patience=30).status == 400
     c.keel("vm", "forget", pair.callee.name, client)
     assert pair.call("/").verdict == (200,)
+
+
+def test_no_status_of_a_callee_frees_a_key_unless_its_outlet_declares_that(c, pair):
+    def runs_after_three_tries(tag, status):
+        assert [pair.call(f"/?tag={tag}&status={status}", key=tag).status for _ in range(3)] == [status] * 3
+        return pair.runs()[tag]
+
+    assert runs_after_three_tries("first", 429) == 1
+    reconfigure(c, "no_effect_statuses = [429, 503]\n")
+    assert [runs_after_three_tries(f"t{status}", status) for status in (429, 503, 402)] == [3, 3, 1]
+
+
+def test_a_callees_unread_4xx_outlasts_a_crash_and_its_acknowledgement(c, pair):
+    pair.caller.restart("--restart", "always", "--reconciles")
+    pair.call_and_leave("t", "&status=402")
+    pair.callee.ask(path="/release?tag=t")
+    pair.caller.await_answers()
+    pair.caller.put(b'{"exit": 3}')
+    c.wait_for_vm(pair.caller.name, lambda vm: vm["program"]["restarts"] == 1 and vm["owed_swaps"] == 1)
+    acknowledge(c, pair.caller.name)
+    assert pair.call("/?tag=t&hold&status=402", key="t&status=402").verdict == (402,)
+    assert pair.runs()["t"] == 1
 
 
 def test_only_a_vm_with_the_outlet_may_call_and_never_itself(c, pair, program):  # noqa: F811

@@ -110,7 +110,7 @@ TEST_F(ConfigTest, AnOutletToAVmHasOnlyThatVmsName) {
   const auto with = [&](const std::string& keys) {
     return load(to_toml(good_) + "[outlets.x]\nkind = 'vm'\n" + keys);
   };
-  EXPECT_EQ(load(to_toml(with("vm = 'ledger'").value())).value().vm_outlets.at("x"), "ledger");
+  EXPECT_EQ(load(to_toml(with("vm = 'ledger'").value())).value().vm_outlets.at("x").vm, "ledger");
   for (const char* keys : {"", "vm = ''", "vm = 'a b'", "vm = 'ledger'\nurl = 'https://bank'"})
     EXPECT_THAT(with(keys).error().message, HasSubstr("outlets.x.")) << keys;
 }

@@ -45,7 +45,7 @@ void read_outlet(const TomlTable& in, const std::string& name, HostConfig& confi
     return;
   }
   if (kinds[kind] == "vm") {
-    config.vm_outlets[name] = in.name("vm");
+    config.vm_outlets[name] = read_vm_outlet(in);
     return;
   }
   OutletConfig outlet{.kind = static_cast<OutletKind>(kind),
@@ -154,8 +154,7 @@ std::string to_toml(const HostConfig& config) {
     out += fmt::format("sites = [\"{}\"]\n", fmt::join(config.lease_store_sites, "\", \""));
   for (const auto& [name, outlet] : config.outlets) out += heading_of(name) + to_toml(outlet);
   for (const auto& [name, outlet] : config.http_outlets) out += heading_of(name) + to_toml(outlet);
-  for (const auto& [name, vm] : config.vm_outlets)
-    out += heading_of(name) + line("kind", "vm") + line("vm", vm);
+  for (const auto& [name, outlet] : config.vm_outlets) out += heading_of(name) + to_toml(outlet);
   if (config.backup) out += "\n" + to_toml(*config.backup);
   if (config.memory_mib || config.disk_mib || config.poll_us) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);

@@ -53,7 +53,7 @@ struct HostConfig {
   std::vector<std::string> lease_store_sites;   // One for each of those, or none.
   std::map<std::string, OutletConfig> outlets;  // Those that take swaps.
   std::map<std::string, HttpOutletConfig> http_outlets;
-  std::map<std::string, std::string> vm_outlets;  // The name of the VM that each leads to.
+  std::map<std::string, VmOutletConfig> vm_outlets;
   // What placement may promise to VMs. By default, most of the machine's memory and of `data_dir`'s disk.
   std::optional<uint64_t> memory_mib;
   std::optional<uint64_t> disk_mib;

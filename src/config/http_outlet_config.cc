@@ -37,11 +37,24 @@ void read_url(const TomlTable& in, HttpOutletConfig& outlet) {
 
 bool may_be_set(const std::string& header) { return is_field_name(header) && !is_hop_field({header}); }
 
+std::vector<uint32_t> read_no_effect_statuses(const TomlTable& in) {
+  auto statuses = in.get<std::vector<uint32_t>>("no_effect_statuses", {});
+  for (const uint32_t status : statuses) {
+    if (status < 300 || status > 599 || is_success(status))
+      in.reject("no_effect_statuses", "must be from 300 to 599, and not 303");
+  }
+  return statuses;
+}
+
+std::string no_effect_line(const std::vector<uint32_t>& statuses) {
+  return statuses.empty() ? "" : fmt::format("no_effect_statuses = [{}]\n", fmt::join(statuses, ", "));
+}
+
 CallTerms read_terms(const TomlTable& in) {
   CallTerms terms{.key_header = in.get<std::string>("idempotency_header", ""),
                   .key_lifetime = read_seconds(in, "key_lifetime_s", 1s, 24h * 3650, Duration{}),
                   .final_statuses = in.get<std::vector<uint32_t>>("final_statuses", {}),
-                  .no_effect_statuses = in.get<std::vector<uint32_t>>("no_effect_statuses", {}),
+                  .no_effect_statuses = read_no_effect_statuses(in),
                   .varying_headers = in.get<std::vector<std::string>>("varying_headers", {})};
   if (in.has("idempotency_header") != in.has("key_lifetime_s"))
     in.reject("idempotency_header", "and key_lifetime_s must be given together");
@@ -52,9 +65,8 @@ CallTerms read_terms(const TomlTable& in) {
   if (std::ranges::any_of(terms.final_statuses, [](uint32_t status) { return status < 200 || status > 599; }))
     in.reject("final_statuses", "must be from 200 to 599");
   for (const uint32_t status : terms.no_effect_statuses) {
-    if (status < 300 || status > 599 || is_success(status) ||
-        std::ranges::count(terms.final_statuses, status) > 0)
-      in.reject("no_effect_statuses", "must be from 300 to 599, and neither 303 nor in final_statuses");
+    if (std::ranges::count(terms.final_statuses, status) > 0)
+      in.reject("no_effect_statuses", "must not be in final_statuses");
   }
   if (!std::ranges::all_of(terms.varying_headers, is_field_name))
     in.reject("varying_headers", "must be names of headers");
@@ -109,8 +121,7 @@ std::string to_toml(const HttpOutletConfig& outlet) {
                        toml_quote(terms.key_header), in_seconds(terms.key_lifetime),
                        fmt::join(terms.final_statuses, ", "));
   }
-  if (const auto& statuses = outlet.terms.no_effect_statuses; !statuses.empty())
-    out += fmt::format("no_effect_statuses = [{}]\n", fmt::join(statuses, ", "));
+  out += no_effect_line(outlet.terms.no_effect_statuses);
   if (const auto& names = outlet.terms.varying_headers; !names.empty())
     out += fmt::format("varying_headers = [\"{}\"]\n", fmt::join(names, "\", \""));
   for (const auto& [name, value, file, is_public] : outlet.headers) {
@@ -120,6 +131,12 @@ std::string to_toml(const HttpOutletConfig& outlet) {
                                    : toml_quote(value));
   }
   return out;
+}
+
+VmOutletConfig read_vm_outlet(const TomlTable& in) { return {in.name("vm"), read_no_effect_statuses(in)}; }
+
+std::string to_toml(const VmOutletConfig& outlet) {
+  return fmt::format("kind = \"vm\"\nvm = \"{}\"\n", outlet.vm) + no_effect_line(outlet.no_effect_statuses);
 }
 
 }  // namespace keel

@@ -1,4 +1,4 @@
-// An outlet of `kind = "http"`. docs/guide/calls.md describes each key.
+// The outlets for calls, of `kind = "http"` or `"vm"`. docs/guide/calls.md describes each key.
 #pragma once
 
 #include "config/toml_reader.h"
@@ -26,5 +26,13 @@ struct HttpOutletConfig {
 
 HttpOutletConfig read_http_outlet(const TomlTable& in);
 std::string to_toml(const HttpOutletConfig& outlet);  // Without the table's heading.
+
+struct VmOutletConfig {
+  std::string vm;
+  std::vector<uint32_t> no_effect_statuses;
+};
+
+VmOutletConfig read_vm_outlet(const TomlTable& in);
+std::string to_toml(const VmOutletConfig& outlet);  // Likewise.
 
 }  // namespace keel

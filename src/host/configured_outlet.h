@@ -29,6 +29,9 @@ class ConfiguredOutlets final : public Outlets {
   OutletNames names_for_calls() const override { return services_.names(); }
   CallOutlet* for_calls(const std::string& name) override;
   std::string callee_of(const std::string& name) const override { return services_.callee_of(name); }
+  bool callee_did_nothing(const std::string& name, uint32_t status) const override {
+    return services_.callee_did_nothing(name, status);
+  }
 
  private:
   Executor executor_;

@@ -46,7 +46,13 @@ HttpsServices::ByName HttpsServices::all() const {
 std::string HttpsServices::callee_of(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto found = callees_.find(name);
-  return found == callees_.end() ? "" : found->second;
+  return found == callees_.end() ? "" : found->second.vm;
+}
+
+bool HttpsServices::callee_did_nothing(const std::string& name, uint32_t status) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = callees_.find(name);
+  return found != callees_.end() && std::ranges::count(found->second.no_effect_statuses, status) > 0;
 }
 
 OutletNames HttpsServices::names() const {

@@ -19,13 +19,14 @@ class HttpsServices {
 
   std::shared_ptr<const HttpsService> find(const std::string& name) const;
   ByName all() const;
-  std::string callee_of(const std::string& name) const;  // As in Outlets.
-  OutletNames names() const;                             // Of both kinds.
+  std::string callee_of(const std::string& name) const;  // This and the next are as in Outlets.
+  bool callee_did_nothing(const std::string& name, uint32_t status) const;
+  OutletNames names() const;  // Of both kinds.
 
  private:
   mutable std::mutex mutex_;
   ByName services_;
-  std::map<std::string, std::string> callees_;
+  std::map<std::string, VmOutletConfig> callees_;
 };
 
 }  // namespace keel::host

@@ -22,6 +22,7 @@ type order struct {
 	Chunked            bool // The body has no length.
 	Raw                bool // The body is the whole request, whose response it never reads.
 	Keep               bool // Nor does it close that connection.
+	Reads              int  // Except for so many bytes.
 	Follows            bool // Its client follows redirects.
 	Retries            bool // At once, after a 429.
 	Exit               int
@@ -60,6 +61,7 @@ func relay(w http.ResponseWriter, r *http.Request) {
 	if o.Raw {
 		connection := must(net.Dial("tcp", must(url.Parse(outlet)).Host))
 		must(io.WriteString(connection, o.Body))
+		must(io.ReadFull(connection, make([]byte, o.Reads)))
 		if kept = append(kept, connection); !o.Keep {
 			connection.Close()
 		}

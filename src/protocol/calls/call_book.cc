@@ -18,7 +18,7 @@ KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
             (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
-            (406, replayed), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
+            (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
             (411, lacks_senders), (430, is_outcome));
 
 namespace {
@@ -64,7 +64,7 @@ void CallBook::recall() {
     if (!call || to_string(call->id) != name.second) continue;
     // A holder of 0.5.0 records only the status.
     if (call->stage == CallStage::answered && call->effect == Effect::may_have_run &&
-        is_refusal(call->status))
+        (call->is_to_vm() ? is_redirect(call->status) : is_refusal(call->status)))
       call->effect = Effect::none;
     count(index_.calls[call->id] = *call, true);
   }
@@ -147,8 +147,8 @@ void CallBook::count(const Call& call, bool present) {
     add(index_.in_doubt, 1);
     add(index_.doubts_by_outlet[call.outlet], 1);
   }
-  const bool has_no_response = call.stage == CallStage::answered && call.status == 0;  // Unsent, or resolved.
-  if (call.stage == CallStage::in_doubt || (call.unattended && !has_no_response))
+  const bool is_resolved = call.status == 0 && call.effect != Effect::may_have_run;  // Or never sent.
+  if (call.stage == CallStage::in_doubt || (call.unattended && !is_resolved))
     set_member(index_.unheard, {call.digest, id}, present);
   if (call.stage != CallStage::answered) {
     Usage& usage = index_.unanswered[call.outlet];

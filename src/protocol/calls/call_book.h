@@ -64,7 +64,7 @@ struct Call {
   uint64_t ticket = 0;  // 0 once its program has ended.
   bool unattended = false;
   bool consumed = false;
-  bool replayed = false;  // It came after the answer.
+  bool has_had_status = false;  // If not the whole response.
 
   uint32_t status = 0;       // Of the service's answer, if there was one.
   std::string why;           // It is in doubt.

@@ -112,6 +112,7 @@ void Calls::hear(GuestCall news) {
     if (news.step == CallStep::unattended) drop_read(call);
   } else if (news.step != CallStep::consumed) {
     call.unattended = news.step == CallStep::unattended;
+    call.has_had_status = call.has_had_status || !call.unattended;
     book_.put(std::move(call));
   } else if (call.stage != CallStage::open) {
     call.consumed = true;
@@ -335,7 +336,7 @@ void Calls::program_ended() {
     call.callers.clear();
     call.ticket = 0;
     call.unattended = true;
-    call.replayed = false;
+    call.has_had_status = false;
     if (!call.has_effect) {
       close(id);
       book_.erase(id);

@@ -49,9 +49,9 @@ std::string Calls::difference_from(const Call& first, const Call& call, const Ca
 void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCall news) {
   const std::string difference = difference_from(first, call, request);
   const bool is_over = first.stage == CallStage::answered && first.callers.empty();
-  // A client that is told to try again may close after the status. So only one retry gets such a refusal.
+  // A client that is told to try again may close after the status.
   const bool has_sufficed =
-      first.replayed && (first.status == 408 || first.status == 429 || first.status >= 500);
+      first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500);
   const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || has_sufficed);
   if (!difference.empty()) {
     const bool is_free = was_refused ? !debts_.is_listed(first.debt, true)
@@ -123,7 +123,8 @@ void Calls::join(Call first, const GuestCall& repeat) {
   first.callers.push_back(caller);
   first.ticket = repeat.ticket;
   first.unattended = first.consumed = false;
-  first.replayed = has_answer;
+  // An old kernel never says that a status was read, so only one of its retries gets such a refusal.
+  first.has_had_status = has_answer && !repeat.asks;
   book_.put(std::move(first));
   if (is_stored) {
     deliver_stored(*book_.find(id), caller);

@@ -264,8 +264,14 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
 }
 
 std::optional<Effect> Calls::effect_of(const Call& call, uint32_t status) const {
-  // A VM's inbox gives each attempt the first one's reply, which is its program's own.
-  if (!call.has_effect || call.is_to_vm()) return is_refusal(status) ? Effect::none : Effect::ran;
+  if (!call.has_effect) return is_refusal(status) ? Effect::none : Effect::ran;
+  // A VM's inbox gives each attempt the first one's reply, which is its program's own. That may have paid,
+  // and then have passed on some bank's refusal.
+  if (call.is_to_vm()) {
+    const bool did_nothing =
+        is_redirect(status) || context_.ports.outlets.callee_did_nothing(call.outlet, status);
+    return did_nothing ? Effect::none : Effect::ran;
+  }
   if (call.effect == Effect::ran && status == call.status) return Effect::ran;
   const CallTerms& terms = terms_of(call.outlet);
   // The service may have applied an earlier attempt, and have turned this one away before it looked at the

@@ -38,7 +38,8 @@ CallAtCallee at_callee(const Fate& fate) {
   const ServiceReply reply = read_service_reply(*fate.reply, false);
   switch (reply.kind) {
     case ServiceReply::Kind::response:
-      return is_refusal(reply.status) ? CallAtCallee::refused : CallAtCallee::ran;
+      if (is_redirect(reply.status)) return CallAtCallee::refused;
+      return is_refusal(reply.status) ? CallAtCallee::unanswered : CallAtCallee::ran;
     case ServiceReply::Kind::not_run:
       return CallAtCallee::refused;
     case ServiceReply::Kind::too_large:

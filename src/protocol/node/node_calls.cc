@@ -90,7 +90,8 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
         return done(
             unproven(call, fmt::format("the VM {} may have answered it, and no longer knows", call.callee)));
       case CallAtCallee::unanswered:
-        return done(unproven(call, fmt::format("the VM {} took it, and gave no response", call.callee)));
+        return done(unproven(
+            call, fmt::format("the VM {} took it, and gave no response that says what it did", call.callee)));
       case CallAtCallee::refused:
         return done({});
       case CallAtCallee::unheard_of:

@@ -13,7 +13,7 @@ namespace keel {
 enum class CallStep : uint8_t {
   made,
   unattended,  // Its caller has closed the connection, or has left the response unread and gone to sleep.
-  attended,    // It has read the response after all.
+  attended,    // It has read the response after all, or else its status, and `unattended` follows.
   consumed,    // As in owed.h.
   wants,       // A part of a response that it has been offered.
 };

@@ -108,6 +108,8 @@ class Outlets {
   virtual CallOutlet* for_calls(const std::string& /*name*/) { return nullptr; }
   // The name of the VM that an outlet leads to. Empty unless it is of that kind.
   virtual std::string callee_of(const std::string& /*name*/) const { return ""; }
+  // Whether an outlet of that kind declares that its VM gives the status only when it has done nothing.
+  virtual bool callee_did_nothing(const std::string& /*name*/, uint32_t /*status*/) const { return false; }
 };
 
 }  // namespace keel

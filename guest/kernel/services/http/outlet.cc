@@ -59,7 +59,8 @@ struct Answer {
   // does not offer to decompress.
   bool takes_two_reads = false;
   int64_t asked_at = now();
-  uint64_t end = 0;  // Among the connection's bytes.
+  uint64_t status_end = 0;  // Both are among the connection's bytes.
+  uint64_t end = 0;
 
   void set_unattended(bool now) {
     if (call && std::exchange(unattended, now) != now) owed::note_attention(*call, !now);
@@ -97,6 +98,7 @@ class Client final : public SocketServer {
     // The response would have woken a thread that was waiting for it.
     asleep_.on_change = [this](uint32_t) {
       if (large_ && socket_->peer_has_read_all()) return;  // It waits for the next part.
+      note_status_read();
       for (Answer& answer : unread_) answer.set_unattended(true);
     };
   }
@@ -137,6 +139,7 @@ class Client final : public SocketServer {
   bool advance() {
     if (socket_->peer_closed()) {
       if (last_read_) owed::note_closed_after(*last_read_, now() - last_read_asked_at_);
+      note_status_read();
       for (auto* answers : {&unread_, &unanswered_}) {
         for (Answer& answer : *answers) {
           answer.set_unattended(true);
@@ -161,6 +164,7 @@ class Client final : public SocketServer {
         decision_.emplace(next.swap->decided, [this] { reaction_.soon(); });
         break;
       }
+      next.status_end = bytes_queued_ + std::strlen("HTTP/1.1 429");
       next.end = bytes_queued_ += next.swap->large ? begin_large(next) : next.add_to(unsent_);
       if (next.takes_two_reads) socket_->shorten_next_read();
       if (next.call && !asleep_.is_linked()) owed::all_blocked().add(asleep_);
@@ -195,6 +199,14 @@ class Client final : public SocketServer {
     body_taken_ = 0;
     body_charge_.reset();
     if (favoured == this) favoured = nullptr;
+  }
+
+  // Before the rest is left unread. A client that is told to try again needs no more than that.
+  void note_status_read() {
+    if (unread_.empty() || !unread_.front().gives || bytes_read_ < unread_.front().status_end) return;
+    unread_.front().status_end = UINT64_MAX;
+    unread_.front().set_unattended(true);
+    unread_.front().set_unattended(false);
   }
 
   // Gives how many of the bytes it has taken, which is none if they complete a form that must wait. It parses
