@@ -99,6 +99,22 @@ def test_the_owed_list_follows_a_call_that_is_repeated_or_resolved(c, relay):
     assert outcomes(c, relay) == ["made", "answered", "made", "refused"]
 
 
+def test_a_stopped_vm_hands_over_the_answers_that_come_for_it(c, relay):
+    gates = [Gate(response(201, b"before")), Gate(response(201, b"after"))]
+    places = {name: relay.place(gate) for name, gate in zip(("before", "after"), gates)}
+    for name, place in places.items():
+        relay.call_and_leave(place, key=name)
+    c.wait_until_protected(relay.name)
+    c.keel("vm", "stop", relay.name)
+    gates[0].open()
+    c.keel("vm", "move", relay.name)
+    gates[1].open()
+    relay.await_answers()
+    c.keel("vm", "start", relay.name)
+    for name, place in places.items():
+        assert (relay.call(place, key=name).body, len(place.arrivals)) == (name, 1)
+
+
 @pytest.mark.parametrize("status", [402, 429])
 def test_an_unread_refusal_waits_through_retries_that_leave_too(relay, status):
     place = relay.place(response(status))

@@ -63,7 +63,7 @@ class Clerk:
     def __init__(self, c, language, folder):
         self.c, self.name, self.confirmed = c, language, []
         self.crashes_begun = self.crashes_over = 0
-        self.acknowledged = []
+        self.acknowledged, self.manner = [], "abrupt"
         self.program, options = make_root(language, folder / language)
         started(c, "create", language, "--root", folder / language, "--http", 8080, "--restart", "on-failure",
                 "--env", "MANNER=abrupt", "--timeout", 110, *options, program=self.program)
@@ -106,7 +106,9 @@ class Clerk:
         """Its timers leave no idle moment, so it has to be ended regardless."""
         done = start(self.c, "restart", self.name, "--env", f"MANNER={manner}", "--finish-within", 5,
                      program=self.program)
+        assert self.manner != "graceful" or not self.left_owing()
         assert done.returncode == (REFUSED if self.acknowledge() else 0), done.stderr
+        self.manner = manner
 
     def restart_without_timers(self):
         """It is neither refused nor held, and the old program leaves nothing owed."""

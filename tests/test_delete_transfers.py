@@ -9,7 +9,7 @@ from harness import wait_for
 from test_languages import SOURCES, output
 from test_restart import REFUSED, keel
 
-MANNERS = pytest.mark.parametrize("manner", [[], ["sleeps"]], ids=["computes", "sleeps"])
+MANNERS = pytest.mark.parametrize("manner", ["computes", "sleeps", "waits"])
 
 
 @pytest.fixture
@@ -37,7 +37,7 @@ def check_is_kept(c, vm):
 
 @MANNERS
 def test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved(c, transferrer, manner):
-    begin_transfer(c, transferrer, 3600, *manner)
+    begin_transfer(c, transferrer, 3600, manner)
     check_is_kept(c, "worker")
     c.wait_until_protected("worker")
     c.keel("vm", "stop", "worker")
@@ -48,7 +48,7 @@ def test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved(c, trans
 
 @MANNERS
 def test_a_worker_that_has_finished_its_transfer_is_deleted(c, transferrer, manner):
-    begin_transfer(c, transferrer, 1, *manner)
+    begin_transfer(c, transferrer, 1, manner)
     wait_for(lambda: keel(c, "vm", "delete", "worker").returncode == 0, "the delete")
     assert swapped(c) == ["debit", "credit"]
 

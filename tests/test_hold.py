@@ -6,7 +6,7 @@ import pytest
 
 from cashier import Cashier, root, swapped  # noqa: F401
 from test_owed_swaps import acknowledge, owed
-from test_restart import REFUSED, keel
+from test_restart import REFUSED, keel, start, started
 from test_waiting_work import stalled_bank
 
 
@@ -64,6 +64,25 @@ def test_going_back_from_a_release_that_reconciles_waits(c, create):
     back = keel(c, "vm", "restart", till.name, "--back", "--finish-within", 5)
     assert back.returncode == REFUSED and "keel vm swaps" in back.stderr
     check_is_held(till, programs=2)
+
+
+def test_a_repeated_restart_and_a_failover_skip_no_hold(c, root, tmp_path):  # noqa: F811
+    """While the second restart stores its program, the state has neither. The old program ends soon after."""
+    till, later = Cashier(c), tmp_path / "cashier"
+    later.write_bytes((root / "cashier").read_bytes() + b"\0")
+    started(c, "create", "till", "--memory", 128, "--http", 8080, "--env", "CLOSE_MS=5000",
+            program=root / "cashier")
+    till.ask("/keep?alice")
+    primary = c.wait_until_protected("till")["primary"]
+    c.dev("slow-net", *(set(c.hosts) - {primary}), delay_ms=10)
+    with ThreadPoolExecutor() as pool, stalled_bank(c):
+        first = pool.submit(start, c, "restart", "till", "--up-after", 0, program=root / "cashier")
+        till.wait(lambda vm: first.done() or any(pending["awaited"] for pending in vm["pending_outputs"]))
+        second = pool.submit(start, c, "restart", "till", "--env", "START_MS=3000", program=later)
+        first.result()
+        c.dev("kill", primary)
+        assert second.result().returncode == REFUSED
+    check_is_held(till, programs=1)
 
 
 def copy_of(till, folder):

@@ -106,6 +106,22 @@ def test_a_crash_leaves_it_owed_and_the_next_program_held(c, till):
     c.keel("vm", "delete", "till", "--accept-loss")
 
 
+def test_the_review_of_a_copy_holds_it_back(c, till, tmp_path):
+    with till.silence():
+        till.ask("/queue?alice")
+        till.await_output()
+        till.ask("/health")  # Its answer shows that the payment is committed.
+        c.keel("vm", "export", "till", tmp_path / "export")
+    till.await_console("booked alice")
+    till.ask("/pay?bob")
+    keel(c, "vm", "import", "copy", tmp_path / "export")
+    assert [keel(c, "vm", verb, "copy").returncode for verb in ("accept", "start")] == [REFUSED] * 2
+    doubts = [(call["state"], call["body"]) for call in c.keel("vm", "calls", "copy")["calls"]]
+    assert doubts == ([] if till.outlet == "default" else [("in_doubt", "alice")])
+    assert [(swap["value"], swap["outcome"]) for swap in owed(c, "copy")["swaps"]] == [
+        ("alice", "in_doubt" if doubts else "made")]
+
+
 def test_the_grace_stands_still_for_it(till):
     for name in ("alice", "bob"):
         till.ask(f"/keep?{name}")

@@ -2,12 +2,13 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from cashier import Cashier, swapped
 from harness import wait_for
-from https_receiver import Receiver, response
+from https_receiver import Gate, Receiver, response
 from test_apply import write_vms
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import owed
@@ -43,11 +44,26 @@ def test_a_service_with_retries_health_checks_and_a_background_thread(steady_clu
         with repeating(ask, 4):
             for replace in (till.restart, lambda: keel(c, "apply", file, "--yes", "--watch=1")):
                 till.ask("/drop")
-                sweeps = till.console().count("sweep-")
-                wait_for(lambda: till.console().count("sweep-") > sweeps, "a sweep")  # noqa: B023
+                sweeps = till.console().count("booked sweep")
+                wait_for(lambda: till.console().count("booked sweep") > sweeps, "a sweep")  # noqa: B023
                 done = replace()
                 assert done.returncode == 0, done.stderr
         paid = swapped(c) + [seen.body.decode() for seen in receiver.arrivals["/v1/credit"]]
         wait_for(lambda: set(paid) <= set(till.booked()), "all payments to be booked")
         assert len(set(paid)) == len(paid)
         assert [swap for swap in owed(c, "till")["swaps"] if swap["program"] == "ended"] == []
+
+
+def test_a_restart_waits_for_the_keyed_retry_of_a_dropped_response(steady_cluster, root, tmp_path):
+    gate = Gate()
+    with Receiver(steady_cluster, tmp_path) as receiver, ThreadPoolExecutor() as pool:
+        receiver.add_outlets().scripts["/v1/credit"] = [
+            lambda request: gate(request) if request.body == b"late" else response()] * 1000
+        till = Cashier(steady_cluster).create(root, "--outlet", "keyed", "--env", "OUTLET=keyed")
+        till.ask("/later?late")
+        wait_for(lambda: "tries late again" in till.console(), "a timeout")
+        till.ask("/drop")
+        restart = pool.submit(till.restart, "--up-after", 0)
+        till.wait(lambda vm: vm["restarting"] == "finishing")
+        gate.open()
+        assert restart.result().returncode == 0 and "late" in till.booked()

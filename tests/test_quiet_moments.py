@@ -1,10 +1,14 @@
 """What a restart takes for a moment at which a service can be ended, and what it lists regardless."""
 
+import time
+
 import pytest
 
 from cashier import Cashier, root, swapped  # noqa: F401
+from harness import wait_for
+from https_receiver import Gate, Receiver, response
 from open_bugs import open_bug
-from test_restart import keel
+from test_restart import REFUSED, keel
 from upgrade.test_rolling import exported_file
 
 
@@ -24,6 +28,32 @@ def test_a_service_is_not_ended_unnoticed_between_the_swaps_of_a_transfer(till, 
     booked = exported_file(c, till.name, "/ledger", tmp_path / "export").split()
     listed = [swap.get("value") for swap in c.keel("vm", "swaps", till.name)["swaps"]]
     assert set() < set(swapped(c)) - set(booked) <= set(listed)
+
+
+@pytest.fixture
+def receiver(steady_cluster, tmp_path):
+    with Receiver(steady_cluster, tmp_path) as started:
+        yield started.add_outlets()
+
+
+def caller_whose_reads(answer, receiver, folder, *options):
+    receiver.scripts["/v1/credit"] = [lambda seen: answer(seen) if seen.method == "GET" else response()] * 999
+    return Cashier(receiver.cluster).create(folder, "--outlet", "plain", "--env", "OUTLET=plain", *options)
+
+
+def test_a_read_between_two_payments_is_no_idle_moment(receiver, root):  # noqa: F811
+    till = caller_whose_reads(Gate(), receiver, root)
+    till.ask("/convert")
+    wait_for(lambda: len(receiver.arrivals["/v1/credit"]) == 2, "the read")
+    assert till.refusal() == "swaps_owed"
+    assert keel(till.c, "vm", "delete", till.name).returncode == REFUSED
+    assert till.refusal("--finish-within", 0, "--grace", 0) == "held"
+
+
+def test_a_long_poll_beside_payments_is_one(receiver, root):  # noqa: F811
+    till = caller_whose_reads(lambda _: time.sleep(20) or response(), receiver, root, "--env=POLL_MS=60000")
+    till.ask("/pay?alice")
+    assert (till.restart().returncode, till.booked()) == (0, ["alice"])
 
 
 @pytest.mark.parametrize("end", ["restart", "kill", "crash"])

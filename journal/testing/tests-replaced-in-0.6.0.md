@@ -21,7 +21,7 @@ Testers (models) who had not written the changes read the edits of existing test
 
 | Test | What it lost | Why |
 |---|---|---|
-| tests/test_clerks.py | Its restarts under faults are forced, and it acknowledges what they leave. It does not assert that a graceful clerk is owed nothing | A clerk with timers has no idle moment |
+| tests/test_clerks.py | Its restarts under faults are forced, and it acknowledges what they leave of a clerk that is not graceful | A clerk with timers has no idle moment |
 | tests/test_stopped_restarts.py, and the first two rows above | No plain restart succeeds there | The same |
 | The simulator's operator, and `TwoOutlets` | They acknowledge or reconcile, so a needless hold passes if anything is owed | Swaps at a dropped outlet now hold the next program |
 | `test_the_last_release_is_upgraded_one_host_at_a_time_under_load` | It acknowledges one entry before going back, and does not assert the hold | The old release does not reconcile |

@@ -197,7 +197,8 @@ enum class PieceWait : uint64_t { between_copies, amid_copy, told };
 enum class Transfer : uint64_t {
   none,
   begun,
-  over_once_asleep,  // It has since looked for a request, and found none.
+  polled,  // It has since looked for a request, and found none.
+  paused,  // And has begun to sleep, but only for a time.
 };
 
 // A time in which the guest could not run, as in a stop, a pause or a failover.
@@ -247,6 +248,7 @@ struct GuestState {
   PieceWait piece_wait = PieceWait::between_copies;
   Transfer transfer = Transfer::none;
   std::array<Standstill, 8> standstills{};  // The latest long ones, the oldest first.
+  int64_t transfer_resumes_by = 0;  // While that is paused.
 
   bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
 };

@@ -8,6 +8,7 @@
 //	/check     answers, sends its outlet a GET, and then pays
 //	/ponder    answers, pays, and books only an hour later
 //	/dawdle    pays, and pays again and answers an hour later
+//	/convert   answers, and makes a debit, sends its outlet a GET, makes a credit and books both
 //	/transfer  answers, and makes transfers of two payments each, for ever
 //	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set
 //	/health    pays first, if $HEALTH_PAYS is set
@@ -15,7 +16,7 @@
 //
 // With $QUEUE_FIRST it listens only once its queue is paid. With $CLOSE_MS it gives up so long after SIGTERM.
 // With $POLL_MS it keeps sending its outlet a GET with that timeout. With $STUBBORN it ignores SIGTERM.
-// With $SAVES_ONLY it leaves what it has kept in /queue, unpaid.
+// With $SAVES_ONLY it leaves what it has kept in /queue, unpaid. With $START_MS it takes so long to start.
 package main
 
 import (
@@ -107,6 +108,9 @@ func main() {
 			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
 		},
 		"/dawdle": func(name string) { pay(name); time.Sleep(time.Hour); pay(name) },
+		"/convert": func(string) {
+			go func() { send("debit"); look(http.Client{}); send("credit"); book("debit credit") }()
+		},
 		"/transfer": func(string) {
 			go func() {
 				for n := 0; ; n++ {
@@ -144,6 +148,9 @@ func main() {
 	}
 	if os.Getenv("QUEUE_FIRST") != "" {
 		queued.Wait()
+	}
+	if wait, err := time.ParseDuration(os.Getenv("START_MS") + "ms"); err == nil {
+		time.Sleep(wait)
 	}
 	server := &http.Server{Addr: ":8080"}
 	go server.ListenAndServe()

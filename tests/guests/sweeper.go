@@ -3,6 +3,7 @@
 // a short timeout for each try, and repeats a try until it has the outcome. It does not handle SIGTERM.
 //
 // At /drop it asks twice for one outcome, as it does by itself whenever net/http has dropped a response.
+// At /later it answers first, and then does that several times for one payment.
 package main
 
 import (
@@ -37,6 +38,7 @@ func pay(name string, drops int) {
 	}
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		if try(address, name, body) != nil {
+			fmt.Println("tries", name, "again")
 			continue
 		}
 		if drops--; drops < 0 {
@@ -54,6 +56,7 @@ func main() {
 	}()
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) { pay(r.URL.RawQuery, 0) })
 	http.HandleFunc("/drop", func(http.ResponseWriter, *http.Request) { pay(fmt.Sprint("drop-", time.Now().UnixNano()), 1) })
+	http.HandleFunc("/later", func(_ http.ResponseWriter, r *http.Request) { go pay(r.URL.RawQuery, 5) })
 	http.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
 	log.Fatal(http.ListenAndServe(":8080", nil))
 }

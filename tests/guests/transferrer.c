@@ -1,5 +1,6 @@
-// A worker with no port. It confirms a request, makes a debit, computes for as many seconds as its argument
-// says, and makes the credit. With a second argument it sleeps instead, and afterwards polls for requests.
+// A worker with no port. It confirms a request, makes a debit, lets as many seconds pass as its first
+// argument says, and makes the credit. The second says how: it `computes`, `sleeps`, or `waits` for events.
+// Afterwards it waits for requests with no timeout, polls for them, or waits with a short one.
 #include <keel/guest.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,15 +14,20 @@ static void pay(const char* key) {
 }
 
 int main(int count, char** arguments) {
-  if (count < 2) return 2;
-  const int sleeps = count > 2;
-  while (keel_wait(&event, -1) != KEEL_REQUEST) continue;
+  if (count != 3) return 2;
+  const int sleeps = strcmp(arguments[2], "sleeps") == 0;
+  const int waits = strcmp(arguments[2], "waits") == 0;
+  while (keel_wait(&event, KEEL_FOREVER) != KEEL_REQUEST) continue;
   keel_reply(event.ticket, "accepted", 8);
   pay("debit");
   const int64_t end = keel_now() + strtol(arguments[1], NULL, 10) * 1000000000;
   while (keel_now() < end) {
     if (sleeps) usleep(100000);
+    if (waits) keel_wait_until(&event, end);
   }
   pay("credit");
-  for (;; usleep(10000)) keel_wait(&event, sleeps ? 0 : KEEL_FOREVER);
+  for (;;) {
+    keel_wait(&event, sleeps ? 0 : waits ? 100000000 : KEEL_FOREVER);
+    if (sleeps) usleep(10000);
+  }
 }

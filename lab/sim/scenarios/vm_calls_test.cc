@@ -92,6 +92,16 @@ class CallingVm : public Calling {
   }
 };
 
+TEST_F(CallingVm, AGenerationWithNoNumbersLeftIsToldSo) {
+  VmRecord record = vm().record();
+  record.generation = Generation{1 << 24};
+  A.lose_power();
+  world.leases.swap(vm_key("vm"), world.leases.get(vm_key("vm")).revision, encode_record(record));
+  ASSERT_TRUE(within(10s, [&] { return generation() > record.generation.value && running_on() != nullptr; }));
+  EXPECT_EQ(told(pay({})), kNotSent);
+  EXPECT_FALSE(arrived());
+}
+
 TEST_F(CallingVm, BothWaysWaitForTheirCheckpoints) {
   ASSERT_EQ(told(pay({.payment = 1})), kPaid);
   const auto callers = hold(from(A) & (to(B) | to(C)) & a<Append>());

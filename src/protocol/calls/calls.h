@@ -89,6 +89,7 @@ class Calls {
       const std::string& outlet) const;  // Those that are awaited, and whose attempts have failed.
   std::map<std::string, PendingCalls> pending() const;  // By outlet.
   std::string trouble() const;                          // Why some call waits, if any does.
+  bool awaits_read() const;                             // That is no long poll.
   void describe(VmStatus& status) const;
   CallList list() const;
   const Call* in_doubt(CallId id) const;

@@ -95,6 +95,12 @@ std::map<std::string, PendingCalls> Calls::pending() const {
   return all;
 }
 
+bool Calls::awaits_read() const {
+  return std::ranges::any_of(open_, [this](const auto& open) {
+    return !book_.find(open.first)->has_effect && open.second.expected_wait == 0s;
+  });
+}
+
 std::string Calls::trouble() const {
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);

@@ -35,6 +35,11 @@ bool Calls::bind(Call& call) const {
 
 void Calls::step_to_vm(Call call) {
   const CallId id = call.id;
+  // The callee would take a number that has wrapped around for an earlier call's.
+  if (!has_inbox_numbers(record_.generation)) {
+    return end_with(call, may_have_arrived(call) ? CallError::in_doubt : CallError::not_sent,
+                    "cannot be called by a VM of so high a generation");
+  }
   if (call.callee_id && (!call.has_effect || is_mine(call))) return submit(call);
   if (!may_claim(call)) return schedule(id, context_.now() + timing::kRetry);
   if (bind(call)) return commit_binding(std::move(call));

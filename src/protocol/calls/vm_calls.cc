@@ -57,6 +57,8 @@ CallId call_numbered(uint64_t number) {
   return {Generation{number >> kNumberBits}, number % (uint64_t{1} << kNumberBits)};
 }
 
+bool has_inbox_numbers(Generation generation) { return generation <= call_numbered(UINT64_MAX).generation; }
+
 Submission submission_for(const VmRecord& caller, const Call& call) {
   return {.vm = call.callee,
           .client = client_prefix(caller.id) + (call.has_effect ? std::to_string(call.lane) : "reads"),

@@ -20,6 +20,8 @@ namespace keel {
 // These rise through all of a VM's generations.
 uint64_t inbox_number(CallId id);
 CallId call_numbered(uint64_t number);
+bool has_inbox_numbers(
+    Generation generation);  // Each rebuild of the lease store uses up very many generations.
 
 // Without a request it is a question, whose answer has the id of the VM that has the callee's name.
 Submission submission_for(const VmRecord& caller, const Call& call);

@@ -60,7 +60,7 @@ Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit,
                                    if (!reply.place) file(key, reply.digest, reply.text);
                                  },
                                  [this] { return tables_->pages_awaited_replies(); }}),
-      last_ticket_(generation.value << kTicketBits),
+      last_ticket_(generation.value << kTicketBits & INT64_MAX),  // A kernel takes a higher one for an error.
       now_(now()) {
   recall_open();
 }

@@ -1,5 +1,6 @@
 #include "protocol/holder/deletion.h"
 
+#include "protocol/calls/calls.h"
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/holder/primary.h"
@@ -116,11 +117,13 @@ Result<> Deletion::check_work() const {
   const DeviceState& state = p.journal_.state();
   const std::string& vm = p.local_.meta().name;
   if (state.exit || lineage::is_drill(state) || !has_started(state) || !p.debts_.has_made_swaps()) return {};
-  if (!state.open.empty()) {
+  if (!state.open.empty() && state.open.begin()->first <= p.last_paying_ticket_) {
     return would_lose_output(vm, "has requests open, and may be in the middle of a transfer",
                              fmt::format("See `keel vm requests {}`", vm));
   }
-  if (p.serves_http() || !(absent_caller::in(state) || p.debts_.has_open_swaps())) return {};
+  const bool works_on = p.serves_http() ? p.old_kernel_ == true && p.calls_->awaits_read()
+                                        : absent_caller::in(state) || p.debts_.has_open_swaps();
+  if (!works_on) return {};
   return would_lose_output(vm,
                            "has not come to rest since its last swap, and may be in the middle of a transfer",
                            p.should_run() ? "Wait" : "Let it run");

@@ -270,7 +270,8 @@ class Primary {
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   std::optional<Deletion> deletion_;
-  std::optional<Time> callee_silent_since_;  // While one of those two keeps requests waiting.
+  uint64_t last_paying_ticket_ = UINT64_MAX;  // No later request was open at any swap or call.
+  std::optional<Time> callee_silent_since_;   // While one of those two keeps requests waiting.
   bool handing_over_ = false;
   Policy policy_;
   Lifetime life_;

@@ -261,6 +261,10 @@ void Primary::record_epoch(Epoch& epoch) {
       streams_.taken(std::get<Outcome>(untaken_.front()));
     }
   }
+  if (epoch.uses_outlet()) {
+    const auto& open = journal_.state().open;
+    last_paying_ticket_ = open.empty() ? 0 : open.rbegin()->first;
+  }
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
   for (GuestCall& call : epoch.calls) {
     call.asks = context_.level() >= kEighthLevel && !vitals_.old_kernel;

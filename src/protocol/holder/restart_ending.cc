@@ -4,7 +4,7 @@
 // or on the owed list.
 #include <csignal>
 
-#include "protocol/calls/call_book.h"
+#include "protocol/calls/calls.h"
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/devices/recovered_memory.h"
@@ -144,6 +144,9 @@ bool Restart::awaits_outcome() const {
 
 // Of a service. An old kernel shows only its open swaps, and the retries that it expects.
 bool Restart::is_owed(const Owing& owing, bool expects_caller) const {
+  // That of 0.5.0 takes a thread for idle that waits for a read between two payments.
+  if (primary_.old_kernel_ == true && primary_.calls_->awaits_read() && !primary_.debts_.is_excused(owing))
+    return true;
   return owing.known ? primary_.debts_.is_owed(owing) : primary_.debts_.has_open_swaps() || expects_caller;
 }
 

@@ -42,7 +42,7 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
   }
   if (!input) {
     if (guest.state.transfer == Transfer::begun && !wanted.outcomes_only && !guest.has_open_swaps())
-      guest.state.transfer = Transfer::over_once_asleep;
+      guest.state.transfer = Transfer::polled;
     scheduler.hurry();
     return KEEL_NOTHING;
   }

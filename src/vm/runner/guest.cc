@@ -93,9 +93,17 @@ bool Guest::has_open_swaps() const {
   return std::ranges::any_of(outlets, [](const SwapNumbers& numbers) { return numbers.open() > 0; });
 }
 
-void Guest::note_asleep(bool awaits_new_work) {
-  if ((awaits_new_work || state.transfer == Transfer::over_once_asleep) && !has_open_swaps())
+// A timed wait may be a pause in a transfer, or a tick of an idle program. Only what follows it can tell.
+void Guest::note_asleep(bool awaits_requests, int64_t deadline) {
+  constexpr Duration kShortestPause = 2s;  // It may consist of many short waits. A delete waits for longer.
+  if (state.transfer == Transfer::none || has_open_swaps()) return;
+  const bool is_paused = state.transfer == Transfer::paused;
+  if (deadline == kNever || (is_paused && clock() >= state.transfer_resumes_by)) {
     state.transfer = Transfer::none;
+  } else if (!is_paused && (awaits_requests || state.transfer == Transfer::polled)) {
+    state.transfer = Transfer::paused;
+    state.transfer_resumes_by = std::max(deadline, clock() + kShortestPause.count());
+  }
 }
 
 void Guest::show_vitals() { show_vitals(read_owing(*this)); }

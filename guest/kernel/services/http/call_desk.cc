@@ -12,6 +12,14 @@ namespace {
 
 uint64_t last_ticket = 0;
 
+// Only the host knows an outlet's own header for keys, but most have this word.
+std::string_view key_in(const HttpMessage& head) {
+  for (const auto& [name, value] : head.fields) {
+    if (strcasestr(name.c_str(), "idempotency") != nullptr) return value;
+  }
+  return {};
+}
+
 }  // namespace
 
 CallDesk::CallDesk(unsigned outlet, size_t outlets)
@@ -37,7 +45,7 @@ SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std
                       text.size(),
                       as_word(body.data()),
                       body.size()};
-  if (swap->is_outcome) order.frame.serial = owed::add_call(name, first_line, body);
+  if (swap->is_outcome) order.frame.serial = owed::add_call(name, first_line, body, key_in(head));
   int64_t result = call_runner(vm::KernelCall::outlet_call, &order);
   if (result == -EAGAIN && swap->is_outcome && owed::looks_like_a_retry(name)) {
     order.passes_hold = 1;

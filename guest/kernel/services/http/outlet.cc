@@ -171,6 +171,7 @@ class Client final : public SocketServer {
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
+    if (unanswered_.empty() && unsent_.empty() && !large_) open_read_.reset();
     if (!paused_ && std::exchange(full_, false)) socket_->wake_writer();
     if (closing_ && unanswered_.empty() && unsent_.empty() && !large_ && !std::exchange(closed_, true))
       socket_->shutdown(SHUT_WR);
@@ -263,6 +264,8 @@ class Client final : public SocketServer {
       }
       if (next.swap->response.empty()) next.call = {desk->second.outlet(), next.swap->number};
       if (next.swap->is_outcome) next.gives = next.call;
+      if (next.call && !next.gives && !open_read_)
+        open_read_.emplace(std::string_view(target).substr(0, query));
     } else if (body_.size() > kMostFormBytes) {
       next.swap = answered(response_text(http::status::payload_too_large, ""));
     } else if (book == books_by_path.end()) {
@@ -330,6 +333,7 @@ class Client final : public SocketServer {
   std::optional<owed::HeldBack> held_back_;  // Until that form has been written.
   std::optional<owed::HeldBack> paused_;     // Until its body may grow.
   UnreadBytes::Charge body_charge_;
+  std::optional<owed::OpenRead> open_read_;
   Watch asleep_;
   std::list<Answer> unanswered_;
   std::optional<Reaction> decision_;  // Of the first of those.

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "kernel/clocks.h"
+#include "kernel/services/http/polled_paths.h"
 #include "kernel/services/http/retry_habits.h"
 #include "kernel/threads.h"
 #include "protocol/ports/consumed.h"
@@ -38,6 +39,8 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   uint64_t readers_process = 0;  // Its serial.
   int64_t doubted_until = 0;
   int64_t closed_at = 0;  // Its connection, unless it has been asked for since.
+  int64_t wait = 0;       // From the request until then.
+  size_t key = 0;         // The hash of a call's, if it has one.
   size_t slot = 0;        // In `consumed`, once it is there.
 
   Name name() const { return {shown.swap.outlet, shown.swap.number}; }
@@ -63,9 +66,11 @@ uint64_t forgotten_count = 0, consumed_count = 0;
 Entries set_aside;  // Of those.
 bool memory_is_short = false;
 size_t writers_held_back = 0;
+bool has_read_since_idle = false;  // An outcome.
 bool has_left_a_call = false;
 bool has_dropped_a_response = false;
 RetryHabits habits;
+PolledPaths polled_paths;
 bool said_owed = false;
 
 // A checkpoint can fall between any two instructions, and the runner must then find all that is owed.
@@ -246,6 +251,13 @@ void note_asked_again(Entry& entry) {
   if (entry.closed_at != 0) habits.note_retry_after(now() - std::exchange(entry.closed_at, 0));
 }
 
+void note_if_consumed(const auto& is_asked_for) {
+  for (Node& node : consumed) {
+    if (node && node.mapped().closed_at != 0 && is_asked_for(node.mapped()))
+      habits.note_surprise(node.mapped().wait, now() - std::exchange(node.mapped().closed_at, 0));
+  }
+}
+
 void end_doubts(int64_t time) {
   static Timer timer([] { end_doubts(now()); });
   while (!doubted.empty() && doubted.front().doubted_until <= time) move_to(Stage::read, doubted.front());
@@ -278,6 +290,7 @@ void on_process_end(const Process& process, Ending ending) {
 void on_all_blocked(bool blocked) {
   const bool is_idle = blocked && writers_held_back == 0;
   if (is_idle) consume(!has_taken_term());
+  has_read_since_idle = has_read_since_idle && !is_idle;
   while (blocked && all_blocked().release_one()) continue;
   publish(table.blocked, is_idle ? 1 : 0);
 }
@@ -306,6 +319,7 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
   }
   Entry& entry = add_entry(name, form.key, form.value, verdict, stream_number);
   if (verdict == SwapVerdict::open) return;
+  note_if_consumed([name](const Entry& other) { return other.name() == name; });
   if (!take_from_count(name)) has_dropped_a_response = true;
   table.last_serial = serials;
   move_to(Stage::unread, entry);
@@ -322,14 +336,20 @@ void withdraw(Name name) {
   tell_older_host();
 }
 
-uint64_t add_call(Name name, std::string_view first_line, std::string_view body) {
+uint64_t add_call(Name name, std::string_view first_line, std::string_view body, std::string_view key) {
   drop_those_set_aside();
   Entry& call = add_entry(name, first_line.substr(0, limits::kKey), body, SwapVerdict::open, 0);
   call.is_call = true;
+  call.key = key.empty() ? 0 : std::hash<std::string_view>()(key);
   if (!has_left_a_call) return serials;
   has_dropped_a_response = has_dropped_a_response || equals_one_that_was_read(call);
+  // A retry after a refusal has dropped nothing.
+  if (call.key != 0)
+    note_if_consumed([&](const Entry& other) {
+      return other.key == call.key && other.shown.swap.verdict == static_cast<uint32_t>(SwapVerdict::made);
+    });
   for (auto& [its_name, other] : entries) {
-    if (other.closed_at != 0 && is_same_call(other, call)) note_asked_again(other);
+    if (other.closed_at != 0 && other.key == call.key && is_same_call(other, call)) note_asked_again(other);
   }
   return serials;
 }
@@ -351,6 +371,13 @@ HeldBack::HeldBack() { ++writers_held_back; }
 
 HeldBack::~HeldBack() { --writers_held_back; }
 
+OpenRead::OpenRead(std::string_view path) : path_(std::hash<std::string_view>()(path) | 1), began_(now()) {
+  if (!polled_paths.begin(path_, serials, has_read_since_idle) && has_read_since_idle)
+    amid_transfer_.emplace();
+}
+
+OpenRead::~OpenRead() { polled_paths.end(path_, serials, now() - began_); }
+
 WaitQueue& all_blocked() {
   static WaitQueue queue;
   return queue;
@@ -368,6 +395,7 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
 void note_read(Name name) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::unread) return;
+  has_read_since_idle = true;
   entry->reader = current_thread().id;
   entry->readers_process = current_process().serial;
   entry->reader_went_on = false;
@@ -381,11 +409,12 @@ void note_closed_before(Name name, int64_t wait) {
 
 void note_closed_after(Name name, int64_t wait) {
   Entry* entry = find(name);
-  // A program that is ending might not outlast the doubt, and would then keep its successor waiting.
-  if (entry == nullptr || entry->stage != Stage::read || !has_dropped_a_response || has_taken_term()) return;
-  const int64_t time_in_doubt = habits.time_in_doubt(wait);
-  if (time_in_doubt == 0) return;
+  if (entry == nullptr || entry->stage != Stage::read) return;
   entry->closed_at = now();
+  entry->wait = wait;
+  const int64_t time_in_doubt = habits.time_in_doubt(wait);
+  // A program that is ending might not outlast the doubt, and would then keep its successor waiting.
+  if (!has_dropped_a_response || time_in_doubt == 0 || has_taken_term()) return;
   entry->doubted_until = now() + time_in_doubt;
   move_to(Stage::doubted, *entry);
   end_doubts(now());

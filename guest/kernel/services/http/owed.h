@@ -39,7 +39,7 @@ void withdraw(Name name);  // If it is owed.
 
 // A call to an HTTP outlet is named by its ticket. The host hears when it has been consumed. Gives its
 // serial.
-uint64_t add_call(Name name, std::string_view first_line, std::string_view body);
+uint64_t add_call(Name name, std::string_view first_line, std::string_view body, std::string_view key);
 // Tells the host whether the call's caller is still there for its response.
 void note_attention(Name name, bool attended);
 bool looks_like_a_retry(Name name);  // Of a call that is unattended, or was read lately.
@@ -52,6 +52,21 @@ struct HeldBack {
   HeldBack(const HeldBack&) = delete;
   HeldBack& operator=(const HeldBack&) = delete;
   ~HeldBack();
+};
+
+// A GET or HEAD that awaits its response. If it follows an outcome with no idle moment in between, it may be
+// a step of a transfer too, and keeps the program from being idle.
+class OpenRead {
+ public:
+  explicit OpenRead(std::string_view path);
+  OpenRead(const OpenRead&) = delete;
+  OpenRead& operator=(const OpenRead&) = delete;
+  ~OpenRead();
+
+ private:
+  const uint64_t path_;
+  const int64_t began_;
+  std::optional<HeldBack> amid_transfer_;
 };
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);

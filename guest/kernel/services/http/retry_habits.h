@@ -15,6 +15,11 @@ class RetryHabits {
  public:
   void note_gave_up_after(int64_t wait) { least_patience_ = std::min(least_patience_.value_or(wait), wait); }
   void note_retry_after(int64_t pause) { longest_pause_ = std::max(longest_pause_.value_or(0), pause); }
+  // It has come back for an outcome that these habits had let pass as consumed.
+  void note_surprise(int64_t wait, int64_t pause) {
+    if (time_in_doubt(wait) == 0) least_patience_ = 0;
+    if (longest_pause_) note_retry_after(pause);
+  }
 
   // For an outcome whose connection it has closed so long after the request.
   int64_t time_in_doubt(int64_t wait) const {
