@@ -172,6 +172,7 @@ class Client final : public SocketServer {
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
     if (unanswered_.empty() && unsent_.empty() && !large_) open_read_.reset();
+    if (unanswered_.empty() && unsent_.empty() && !large_) open_read_.reset();
     if (!paused_ && std::exchange(full_, false)) socket_->wake_writer();
     if (closing_ && unanswered_.empty() && unsent_.empty() && !large_ && !std::exchange(closed_, true))
       socket_->shutdown(SHUT_WR);
