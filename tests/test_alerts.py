@@ -28,7 +28,7 @@ from test_disks import OwnDisk
 from test_gateway import Web, certify
 from test_http_outlets import Relay, program  # noqa: F401
 from test_languages import GO, SOURCES, output
-from test_restart import started
+from test_restart import start
 
 RULES = Path(__file__).parents[1] / "docs/alerts.yml"
 ALERTS = [rule["alert"] for rule in yaml.safe_load(RULES.read_text())["groups"][0]["rules"]]
@@ -326,7 +326,8 @@ def test_a_lost_disk_raises_an_alert_and_a_new_host_does_not(start_cluster):
 def test_a_job_pages_only_if_it_fails(steady_cluster):
     c, healthy = steady_cluster, scrape(steady_cluster)
     for code, pages in (0, []), (1, ["KeelVmExited"]):
-        started(c, "create", f"job{code}", "--kind", "job", "--up-after", 0, "--", f"exit={code}")
+        # The command itself fails if it sees the job fail.
+        start(c, "create", f"job{code}", "--kind", "job", "--up-after", 0, "--", f"exit={code}")
         c.wait_for_vm(f"job{code}", lambda vm: vm["state"] == "exited")
         assert firing(["KeelVmExited"], c, healthy) == pages
 

@@ -161,6 +161,8 @@ void add_certificates(Registry& out, const Readings& readings) {
     put(peers, {{"subject", peer.subject}}, timestamp(peer));
 }
 
+constexpr std::array kDamage{EventKind::replica_damaged, EventKind::disk_failed, EventKind::disk_renewed};
+
 double seconds(Duration duration) { return to_ms(duration) / 1000; }
 
 }  // namespace
@@ -196,6 +198,7 @@ Metrics::Metrics() : parts_(std::make_unique<Parts>()) {
   boost::mp11::mp_for_each<boost::describe::describe_enumerators<EventKind>>([this](auto kind) {
     parts_->events.Add({{"kind", kind.name}});
   });
+  for (const EventKind kind : kDamage) parts_->damage.Add({{"kind", std::string(to_string(kind))}});
   for (size_t stage = 0; stage < kWaitStages.size(); ++stage)
     parts_->stages[stage] = &parts_->waited.Add({{"stage", std::string(kWaitStages[stage])}});
 }
@@ -206,8 +209,7 @@ void Metrics::count(const Event& event) {
   put(parts_->events, {{"kind", std::string(to_string(event.kind))}}, 1);
   if (event.kind == EventKind::claimed && event.detail == "failover") parts_->failovers.Increment();
   // Damage is often found as the daemon starts. A count would then show no increase over its last life's.
-  if (event.kind == EventKind::replica_damaged || event.kind == EventKind::disk_failed ||
-      (event.kind == EventKind::disk_renewed && event.detail != kHostIsNew))
+  if (std::ranges::count(kDamage, event.kind) > 0 && event.detail != kHostIsNew)
     parts_->damage.Add({{"kind", std::string(to_string(event.kind))}}).SetToCurrentTime();
 }
 
