@@ -567,7 +567,6 @@ TEST_F(StoreTest, ACopyThatSharesItsBlocksStopsNeitherASmallReplicaNorARemoval) 
   EXPECT_TRUE(completes([&](auto done) { store->remove(kLarge, done); }));
 }
 
-// A known issue, and so expected to fail.
 TEST_F(StoreTest, ARestartRefusesAnExportOnlyIfARepairHasLeftTheImagesMixed) {
   constexpr VmId kOther{8};
   ASSERT_TRUE(save(test_meta(kOther)));
