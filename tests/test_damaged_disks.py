@@ -10,6 +10,7 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.cluster import run
+from test_old_lease_store import rebuild
 
 pytestmark = pytest.mark.network_faults
 MEMBERS = ["h1", "h2", "h3"]
@@ -106,6 +107,33 @@ def test_an_old_disk_and_a_few_bad_blocks_undo_no_commit(start_cluster):
         for at in new:  # About five.
             file.seek(at)
             file.write(bytes(BLOCK))
+    heal(cluster)
+    await_pause_for_damage(cluster)
+    cluster.recover("counter")
+    assert next_count(cluster) == confirmed - 4
+
+
+@pytest.mark.parametrize("then", ["nothing", "restart", "rebuild"])
+def test_an_old_disk_and_two_bad_roots_undo_no_commit(start_cluster, then):
+    cluster = start_cluster(hosts=3, racks=3, lease_members=1)
+    cluster.create_vm("counter", guest="counter", hosts=MEMBERS)
+    cluster.send("counter", "count")
+    cluster.dev("kill", "h3", "lease-store")
+    snapshot = cluster.dev("snapshot", "h1")["snapshot"]
+    confirmed = [int(cluster.send("counter", "count", via=["h1"])) for _ in range(5)][-1]
+    cluster.dev("kill", "h1", "h2")
+    cluster.dev("kill", "h1", restore=snapshot)
+    for root in data_of(cluster, "h2").glob("root-*"):
+        root.write_bytes(bytes(root.stat().st_size))
+    if then == "restart":
+        cluster.dev("restart", "lease-store", "h2")
+        wait_for(lambda: cluster.call("GET", "/readyz", via=["h2"]).status == 200, "h2 to be ready")
+        cluster.dev("kill", "h2")
+    if then == "rebuild":
+        cluster.dev("kill", "lease-store", wipe=True)
+        cluster.dev("restart", "lease-store")
+        cluster.dev("heal")
+        rebuild(cluster)
     heal(cluster)
     await_pause_for_damage(cluster)
     cluster.recover("counter")

@@ -104,11 +104,15 @@ bool prefer_sound_majority(std::vector<Found>& replicas, std::vector<Found> witn
 
 // Among suspects, no pair will do if a member is damaged. Without it an old disk could undo commits, and with
 // it a sound replica would lose its vote. So all three keep their seats, if it is certain who they are.
-std::vector<Seat> members_beside_damage(const Traces& traces) {
+// Damage may also be why a host has no trace of its replica. It will tell the takeover whether it is.
+std::vector<Seat> members_beside_damage(const Traces& traces, const std::map<HostId, HostReport>& reports) {
   if (traces.replicas.empty()) return {};
   const ReplicaStatus& latest = with_latest_roster(traces.witnesses);
-  size_t found = 0;
-  bool any_damaged = false;
+  size_t found = std::ranges::count_if(latest.members, [&](const Seat& seat) {
+    return seat.replica != kNoReplica && reports.contains(seat.host) &&
+           std::ranges::count(traces.witnesses, seat.host, &Found::host) == 0;
+  });
+  bool any_damaged = found > 0;
   for (const auto& [host, replica, life] : traces.witnesses) {
     if (replica->roster == latest.roster && !replica->proposed.empty()) return {};
     const auto seat = std::ranges::find(latest.members, host, &Seat::host);
@@ -155,6 +159,7 @@ bool lacks_majority(const VmRecord& record) {
 
 struct Planner {
   const std::map<HostId, std::string>& racks;
+  const std::map<HostId, HostReport>& reports;
   const RebuildOptions& options;
   std::set<HostId> empty;  // Hosts with no replica at all, whose disks may have been replaced.
   RebuildPlan plan;
@@ -168,7 +173,7 @@ struct Planner {
     plan.floor = std::max(plan.floor, generation);
     keep_latest_vm(traces);
     if (!prefer_sound_majority(traces.replicas, traces.witnesses))
-      traces.staying = members_beside_damage(traces);
+      traces.staying = members_beside_damage(traces, reports);
     if (traces.replicas.empty() && !(traces.record && traces.record->goal.deleted)) {
       // A host that was left out may have all of it. It would obey a tombstone, and a missing record deletes
       // nothing.
@@ -281,7 +286,7 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, std::map<Host
   }
   // After a rebuild without it, nobody knows a lost host's rack.
   for (const HostId& host : options.lost) racks.try_emplace(host, "?" + host.value);
-  Planner planner{racks, options};
+  Planner planner{racks, reports, options};
   for (const auto& [host, report] : reports) {
     if (report.replicas.empty()) planner.empty.insert(host);
   }

@@ -14,6 +14,6 @@ for a VM whose member it was, since the damage may have taken all trace of the o
 **Cost.** If a power cut leaves one disk with such damage, all VMs with a member there and another that is suspect wait for an operator. Before, they resumed.
 Two trusted members go on as they did.
 
-**What is left.** If the damage took all trace of a replica, and the host restarts again before any claimant has reached it, it looks like an emptied disk.
+**What it missed.** [A restart or a rebuild forgot the doubt](doubt-about-lost-roots-was-forgotten.md) about a replica that had left no trace.
 
 **Test.** `test_an_old_disk_and_a_few_bad_blocks_undo_no_commit`.

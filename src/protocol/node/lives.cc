@@ -9,6 +9,19 @@ constexpr int kPromptWrites = 4;  // So that a VM that is seldom asked has each 
 constexpr Duration kAllRecordsKnown = 1min;
 constexpr const char* kStarting = "waiting for the lease store, to begin this host's new life";
 
+// A disk that has lost records cannot tell which VMs they were of, so its doubt has no end. All its later ids
+// begin with this mark, which is thus stored in the same write as the id, and is kept by every release.
+constexpr uint64_t kLostRecordsMark = 0xda3a6e;
+constexpr int kBitsAfterMark = 40;
+
+bool shows_lost_records(DiskId id) { return id.value >> kBitsAfterMark == kLostRecordsMark; }
+
+DiskId new_disk_id(Context& context) {
+  const uint64_t random = context.ports.clock.random();
+  return {context.lost_records ? kLostRecordsMark << kBitsAfterMark | random >> (64 - kBitsAfterMark)
+                               : random};
+}
+
 }  // namespace
 
 Lives::Lives(Context& context, const Recovered& recovered, Hooks hooks)
@@ -32,10 +45,10 @@ Lives::Lives(Context& context, const Recovered& recovered, Hooks hooks)
     new_commits_ = true;
     write_if_due();
   });
+  context_.lost_records = !damage_.empty() || shows_lost_records(identity_.id);
   // Recovery has already dropped the damaged part, so the old id must not outlive this start.
   if (!damage_.empty()) {
-    context_.lost_records = true;
-    context_.disk = identity_.id = {context_.ports.clock.random()};
+    context_.disk = identity_.id = new_disk_id(context_);
     context_.ports.store.save_identity(identity_, [] {});
   }
   context_.leases.tick();
@@ -168,7 +181,7 @@ bool Lives::has_its_place(const LifeRecord& before) {
   // The old id must be gone from the disk before the record names this place, or a crash would bring it back.
   enter(Stage::renewing, kStarting);
   damage_ = "the adopted store cannot show that it is current";
-  context_.disk = identity_.id = {context_.ports.clock.random()};
+  context_.disk = identity_.id = new_disk_id(context_);
   context_.ports.store.save_identity(identity_, stage_lifetime_.guard([this] {
     enter(Stage::waiting, kStarting);
     on_checked();
@@ -204,7 +217,7 @@ void Lives::register_after(const LifeRecord& before) {
   inherited_ = loss.empty() ? evidence_of(before) : std::nullopt;
   if (!loss.empty()) {
     context_.note(EventKind::disk_renewed, loss);
-    context_.disk = identity_.id = {context_.ports.clock.random()};
+    context_.disk = identity_.id = new_disk_id(context_);
     damage_.clear();
   }
   context_.was_lost = context_.was_lost || before.lost;
