@@ -76,7 +76,7 @@ def test_busy_vms_that_call_each_other_answer_every_request(c, program):  # noqa
 @pytest.mark.parametrize("size, hops, concurrency", [(2, 5, 1), (3, 1, 2), (4, 4, 2)])
 def test_calls_go_round_a_ring_whose_places_are_all_held(c, courier, size, hops, concurrency):  # noqa: F811
     ring = Ring(c, courier, size, "--concurrency", concurrency)
-    ring.send_together([(first, hops) for first in range(size)] * 10)
+    ring.send_together([(first, hops) for first in range(size)] * 5 * concurrency)
 
 
 def test_large_calls_pass_the_large_requests_that_wait_for_them(c, courier):  # noqa: F811

@@ -11,7 +11,8 @@
 - Holders ask each other where their calls go, so a cycle may be of any length. To lend to every calling VM would have lifted the concurrency of a service in the middle of a plain chain.
 - The latest call goes first, since it is the likeliest to be the end of a chain.
 - Loans go one at a time, and each needs as much free memory as the open requests can have taken on average.
-- Several requests may wait for one call, as behind a lock. So one more gets in for each second in which a call waits and nothing is lent.
+- Several requests may wait for one call, as behind a lock. So one more gets in after 2 s in which a call waits and nothing is lent, the next after 3 s, and so on.
+- [A later fix](loans-ended-a-service.md) bounds the other loans.
 - A full inbox still takes one call from each VM that has none waiting there.
 
 A VM cannot call itself through an outlet, so that needs nothing.

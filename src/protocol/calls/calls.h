@@ -77,7 +77,8 @@ class Calls {
   bool on(const CallReport& report);
 
   // calls_to_vms.cc
-  std::map<std::string, size_t> awaited_at_vms() const;  // How many calls the program awaits, by callee.
+  // How many calls the program awaits, by callee.
+  std::map<std::string, size_t> awaited_at_vms(Time made_by = Time::max()) const;
   // Those whose replies a callee may drop, once all that is recorded by now has been committed.
   std::vector<uint64_t> ended_among(std::vector<uint64_t> numbers) const;
 

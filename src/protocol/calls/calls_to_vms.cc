@@ -168,11 +168,12 @@ void Calls::end_with(const Call& call, CallError error, std::string_view what_ca
   end_unsent(std::move(unsent), error, why);
 }
 
-std::map<std::string, size_t> Calls::awaited_at_vms() const {
+std::map<std::string, size_t> Calls::awaited_at_vms(Time made_by) const {
   std::map<std::string, size_t> counts;
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);
-    if (call.is_to_vm() && !call.callers.empty() && open.state != Open::State::answered)
+    if (open.since <= made_by && call.is_to_vm() && !call.callers.empty() &&
+        open.state != Open::State::answered)
       ++counts[call.callee];
   }
   return counts;

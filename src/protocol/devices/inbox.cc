@@ -408,8 +408,7 @@ std::optional<Demand> Inbox::next_demand() const {
 
 Demand Inbox::demand_with(const GuestRequest& request) const {
   const size_t size = request.body.size();
-  const uint64_t oldest = waiting_.at(request.owner).begin()->first;
-  Demand demand{.waited = now_ - open_.at(queued_.at(oldest)).since, .size = size};
+  Demand demand{.waited = now_ - open_.at(queued_.at(request.ticket)).since, .size = size};
   for (const auto& [owner, load] : loads_) {
     Demand::Part part{load.given(), load.given_bytes};
     if (owner == request.owner) {

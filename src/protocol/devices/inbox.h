@@ -20,7 +20,7 @@ struct Demand {
   Part all;
   Part own;           // Of that request's owner.
   Part largest;       // Of the other owner that has the most requests.
-  Duration waited{};  // By its owner's oldest that is waiting.
+  Duration waited{};  // By that request.
   uint64_t size = 0;  // Of its body.
 };
 

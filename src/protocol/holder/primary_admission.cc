@@ -45,11 +45,19 @@ uint64_t Primary::outputs_at_dead_outlets() const {
 void Primary::lend_place() {
   const std::vector<const GuestRequest*> waiting = inbox_.latest_from_vms();
   if (waiting.empty() || inbox_.given_untaken() > 0) return;
-  CallCycles::Counts calls = cycles_.follow(calls_->awaited_at_vms());
+  const CallCycles::Counts calls = cycles_.follow(calls_->awaited_at_vms());
   const Places now = places();
   for (const GuestRequest* request : waiting) {
-    const size_t lenders = calls[caller_of(*request)];
-    if (!now.lend(inbox_.demand_with(*request), lenders, context_.now() - lent_at_)) continue;
+    if (!calls.contains(caller_of(*request))) continue;
+    const auto older_than = [&](Duration age) {
+      return cycles_.follow(calls_->awaited_at_vms(context_.now() - age))[caller_of(*request)];
+    };
+    // A call back comes after its call. The inbox's clock is up to a tick behind.
+    const Demand demand = inbox_.demand_with(*request);
+    const size_t lenders = older_than(demand.waited - timing::kTick);
+    Duration standstill = std::chrono::floor<std::chrono::seconds>(context_.now() - lent_at_);
+    while (standstill >= 1s && older_than(standstill) == 0) standstill /= 2;
+    if (!now.lend(demand, lenders, standstill)) continue;
     lent_at_ = context_.now();
     return machine_->deliver(untaken_.emplace_back(inbox_.give_ahead(*request)));
   }

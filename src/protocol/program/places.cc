@@ -18,6 +18,7 @@ constexpr uint64_t kOwnersShare = 8;  // Each certificate is sure of an eighth o
 // What the hungriest example takes for a request, which its collector may need again.
 constexpr uint64_t kRequestBytes = 128 * KiB;
 constexpr uint64_t kBodyCopies = 16;  // A body is buffered, copied and parsed.
+constexpr uint64_t kFewestLoans = 3;
 constexpr Duration kStandstill = 1s;
 // As in 0.4.0.
 constexpr uint64_t kGuardedMemory = 8 * MiB;
@@ -96,16 +97,19 @@ bool Places::passes_guard(const Demand& demand) const {
   return std::max((unseen + 1) * kGuardedMemory, for_garbage) <= free_bytes;
 }
 
-// Loans go one at a time, so that the free memory shows what the last one took. Several requests may wait for
-// one call, as behind a lock, and so may those that got its place. Hence a further loan after a standstill.
-bool Places::lend(const Demand& demand, uint64_t calls, Duration since_last_loan) const {
-  if (calls == 0 || untaken > 0) return false;
+// Loans go one at a time, so that the free memory shows what the last one took. A borrower may call in its
+// turn and take its memory only afterwards, so there are about as many loans as places. Deep chains and locks
+// can need more. Each of those takes a longer standstill.
+bool Places::lend(const Demand& demand, uint64_t calls, Duration standstill) const {
+  if (untaken > 0) return false;
   const uint64_t open = demand.all.requests - 1;
-  const bool has_lender = has_memory(demand) ? held(demand) <= count() + calls : open <= calls;
-  if (!has_lender && std::min(demand.waited, since_last_loan) < kStandstill) return false;
+  const uint64_t lenders = std::min(calls, std::max(count(), kFewestLoans));
+  const auto beyond =
+      static_cast<int64_t>(has_memory(demand) ? held(demand) - count() - lenders : open - lenders);
+  if (beyond > 0 && standstill < (beyond + 1) * kStandstill) return false;
   // Requests take no more on average than all that is in use. A caller's only one is spared that, as above.
-  const uint64_t each =
-      demand.own.requests == 1 ? 0 : (memory_bytes - std::min(memory_bytes, free_bytes)) / open;
+  uint64_t each = demand.own.requests == 1 ? 0 : (memory_bytes - std::min(memory_bytes, free_bytes)) / open;
+  if (has_place(demand)) each = std::min(each, demand.size * kBodyCopies);
   return each + kRequestBytes + 2 * demand.size <= free_bytes;
 }
 

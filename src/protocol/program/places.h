@@ -44,8 +44,9 @@ struct Places {
   bool has_memory(const Demand& demand) const;
   bool admit(const Demand& demand) const { return has_place(demand) && has_memory(demand); }
   // For a request of a VM to which `calls` of this one's lead, directly or through others. The requests that
-  // made those may be waiting for it, so they lend it their places.
-  bool lend(const Demand& demand, uint64_t calls, Duration since_last_loan) const;
+  // made those may be waiting for it, so they lend it their places. For `standstill`, such a call has been
+  // open and nothing has been lent.
+  bool lend(const Demand& demand, uint64_t calls, Duration standstill) const;
 
  private:
   bool passes_guard(const Demand& demand) const;

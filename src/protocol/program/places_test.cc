@@ -64,8 +64,9 @@ TEST(PlacesTest, EachCallLendsOnePlaceAndAStandstillAnother) {
   const Demand nineteenth{.all = {19}, .own = {3}, .waited = 1s};
   EXPECT_TRUE(places.lend(nineteenth, 3, 0s));
   EXPECT_FALSE(places.lend(nineteenth, 2, 0s));
-  EXPECT_TRUE(places.lend(nineteenth, 2, 1s));
-  EXPECT_FALSE(places.lend(nineteenth, 0, 1s));
+  EXPECT_TRUE(places.lend(nineteenth, 2, 2s));
+  EXPECT_FALSE(places.lend(nineteenth, 0, 2s));
+  EXPECT_FALSE(places.lend({.all = {33}, .own = {33}}, 32, 0s));
   places.untaken = 1;
   EXPECT_FALSE(places.lend(nineteenth, 3, 1s));
 }

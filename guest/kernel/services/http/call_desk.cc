@@ -11,6 +11,8 @@ namespace keel::kernel {
 namespace {
 
 uint64_t last_ticket = 0;
+size_t unfinished = 0;  // At all desks, with those whose responses come in parts.
+std::vector<CallDesk*> all_desks;
 
 // Only the host knows an outlet's own header for keys, but most have this word.
 std::string_view key_in(const HttpMessage& head) {
@@ -25,10 +27,13 @@ std::string_view key_in(const HttpMessage& head) {
 CallDesk::CallDesk(unsigned outlet, size_t outlets)
     : outlet_(outlet),
       most_open_(open_swaps_each(outlets)),
-      most_open_bytes_(limits::kOpenCallBytes / outlets) {}
+      most_open_bytes_(limits::kOpenCallBytes / outlets) {
+  all_desks.push_back(this);
+}
 
 SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std::string_view body) {
-  if (open_.size() >= most_open_ || open_bytes_ >= most_open_bytes_) return nullptr;
+  if (open_count_ >= most_open_ || unfinished >= limits::kOpenSwaps || open_bytes_ >= most_open_bytes_)
+    return nullptr;
   const std::string first_line = (head.method + ' ').append(target);
   std::string text = first_line + '\n';
   for (const auto& [name, value] : head.fields) text.append(name).append(":").append(value).append("\n");
@@ -60,6 +65,8 @@ SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std
   ++last_ticket;
   if (swap->is_outcome) owed::note_made(name, 0);
   open_bytes_ += text.size() + body.size();
+  ++open_count_;
+  ++unfinished;
   open_.merge(fresh);
   return swap;
 }
@@ -69,7 +76,7 @@ void CallDesk::on_answer(const keel_event& event) {
   std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
   const auto entry = open_.find(header.ticket);
   if (entry == open_.end()) return;
-  auto& [swap, bytes] = entry->second;
+  const SwapPointer& swap = entry->second.swap;
   if (header.total <= kLargestUnasked) {
     swap->response.assign(event.data, event.size);
     swap->large.reset();
@@ -79,6 +86,7 @@ void CallDesk::on_answer(const keel_event& event) {
       if (swap.use_count() == 1) swap->large->give_up();  // Its connection has gone already.
     }
     swap->large->on_answer(header, {event.data, event.size});
+    if (header.is_stored != 0) leave_share(entry->second);  // The host has let go of the request.
     if (!swap->large->has_all_come()) return swap->decided.wake();
   }
 
@@ -86,9 +94,18 @@ void CallDesk::on_answer(const keel_event& event) {
   owed::withdraw({outlet_, verdict == SwapVerdict::open ? header.ticket : header.replaces});
   owed::note_decided({outlet_, header.ticket}, verdict, has_spare_memory());
   swap->decided.wake();
-  const bool lacked_bytes = std::exchange(open_bytes_, open_bytes_ - bytes) >= most_open_bytes_;
+  leave_share(entry->second);
   open_.erase(entry);
-  wake_writers(lacked_bytes || open_.size() + 1 < most_open_);
+  if (unfinished-- < limits::kOpenSwaps) return;
+  for (CallDesk* desk : all_desks) desk->wake_writers(desk->open_count_ + 1 < desk->most_open_);
+}
+
+void CallDesk::leave_share(Open& call) {
+  if (call.bytes == 0) return;
+  const bool lacked_bytes = open_bytes_ >= most_open_bytes_;
+  open_bytes_ -= std::exchange(call.bytes, 0);
+  --open_count_;
+  wake_writers(lacked_bytes || open_count_ + 1 < most_open_);
 }
 
 void CallDesk::wake_writers(bool all) {

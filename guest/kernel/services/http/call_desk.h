@@ -23,13 +23,16 @@ class CallDesk {
  private:
   struct Open {
     SwapPointer swap;
-    size_t bytes = 0;
+    size_t bytes = 0;  // 0 once it has left the outlet's share.
   };
+
+  void leave_share(Open& call);
 
   const unsigned outlet_;
   const size_t most_open_;
   const size_t most_open_bytes_;
   std::map<uint64_t, Open> open_;  // By ticket.
+  size_t open_count_ = 0;          // Of those in the share.
   size_t open_bytes_ = 0;
 };
 

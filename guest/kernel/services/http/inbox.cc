@@ -35,6 +35,8 @@ struct Running {
   size_t reply_limit = 0;
   std::optional<HttpConnection> connection;
   std::optional<int64_t> short_since;  // Of memory for its response.
+  size_t size = 0;
+  std::weak_ptr<void> unread;  // Its charge.
 };
 struct Offer {
   SocketPointer socket;
@@ -145,6 +147,8 @@ bool on_accept() try {
   // The program may answer first, and read the rest when nothing here is left to feed it.
   const size_t size = request.text.size();
   UnreadBytes::Charge charge = size > Socket::kFewBytes ? unread_requests.add(size) : nullptr;
+  added->size = size;
+  added->unread = charge;
   socket->send_whole(std::move(request.text), std::move(charge));
   running.splice(running.end(), fresh);
   taken.reset();
@@ -154,10 +158,18 @@ bool on_accept() try {
   return false;
 }
 
+// The host has made room for open requests, and those may be waiting for the next one.
+bool answered_bodies_fill_memory() {
+  if (unread_requests.fit_apart_from(0)) return false;
+  size_t open = 0;
+  for (const Running& request : running) open += request.unread.expired() ? 0 : request.size;
+  return !unread_requests.fit_apart_from(open);
+}
+
 void make_offer() {
   const std::optional<Address> address = find_listener(port);
   if (!address || running.size() * kDescriptorsEach >= most_descriptors) return;
-  if (!unread_requests.empty() && !unread_requests.has_room_for(0)) return on_change->later();
+  if (answered_bodies_fill_memory()) return on_change->later();
   const auto socket = std::make_shared<Socket>(address->family, 0);
   if (socket->connect(*address) != 0) return;
   socket->on_accept = on_accept;

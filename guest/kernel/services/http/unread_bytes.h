@@ -19,12 +19,12 @@ class UnreadBytes {
     return {this, [count](UnreadBytes* all) { all->bytes_ -= count; }};  // It is also called if this throws.
   }
 
-  bool empty() const { return bytes_ == 0; }
-  bool has_room_for(size_t more) const {
-    return call_runner(vm::KernelCall::can_back, kFreeForEach * (bytes_ + more)) != 0;
-  }
+  bool has_room_for(size_t more) const { return fit(bytes_ + more); }
+  bool fit_apart_from(size_t some) const { return bytes_ == some || fit(bytes_ - some); }
 
  private:
+  static bool fit(size_t bytes) { return call_runner(vm::KernelCall::can_back, kFreeForEach * bytes) != 0; }
+
   // The kernel's heap may keep its size afterwards, and the loader lets Go's take nearly three quarters.
   static constexpr size_t kFreeForEach = 3;
 
