@@ -20,7 +20,7 @@ SHIFT = "import sys, time; true = time.time_ns; time.time_ns = lambda: true() + 
 PAYER = """
 from keel_client import Client
 with Client(sys.argv[2]) as keel:
-    inbox = keel.inbox(sys.argv[3], "branch")
+    inbox = keel.inbox(sys.argv[3], sys.argv[5])
     for reply in [inbox.submit("count") for _ in range(int(sys.argv[4]))]:
         reply.result()
 """
@@ -50,11 +50,13 @@ def send_with_a_fast_clock(c, vm, *options):
 def test_new_requests_run_after_a_fast_clock_is_put_right(steady_cluster):
     c = steady_cluster
     c.create_vm("hasty", guest="counter")
+    # More than the VM remembers, of one name and of all, so that both names have floors.
+    python(c, 3600, PAYER, "hasty", 300, "keel")
     send_with_a_fast_clock(c, "hasty")
-    python(c, 3600, PAYER, "hasty", 9000)  # More than the VM remembers, so that both names have floors.
+    python(c, 3600, PAYER, "hasty", 9000, "branch")
     assert all(client["floor"] for client in c.keel("vm", "clients", "hasty")["clients"])
-    python(c, 0, PAYER, "hasty", 100)
-    assert c.keel("vm", "send", "hasty", "count")["reply"] == str(1 + 9000 + 100 + 1)
+    python(c, 0, PAYER, "hasty", 100, "branch")
+    assert c.keel("vm", "send", "hasty", "count")["reply"] == str(300 + 1 + 9000 + 100 + 1)
 
 
 def test_a_request_whose_number_is_passed_before_its_only_try_takes_another(steady_cluster, monkeypatch):

@@ -45,6 +45,7 @@ def test_a_token_that_a_proxy_signs_anew_names_the_same_caller(web):
 
     tries = token("alice", 1), token("alice", 22), token("bob", 1), "opaque"
     assert statuses("X-Jwt-Assertion", *tries, Authorization="secret") == [200, 200, 422, 422]
+    assert statuses("X-Gateway-Signature", *tries, Authorization="secret") == [200] * 4  # No credential.
     # Anyone could have written the claims, and nothing else shows who did.
     assert statuses("X-Jwt-Assertion", *tries) == [200, 422, 422, 422]
     assert statuses("X-User-Token", *tries, Authorization="shared") == [200, 422, 422, 422]

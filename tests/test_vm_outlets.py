@@ -177,23 +177,37 @@ def test_a_call_waits_for_a_stopped_callee_and_is_in_doubt_if_it_crashes_the_pro
 @pytest.mark.parametrize("remedy", ["start", "delete", "forget"])
 def test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it(c, pair, remedy):
     caller, callee = pair.caller.name, pair.callee.name
+
+    def kept_after_a_flood():
+        """The flood pushes out every response that the caller does not await, but for the latest 4 MiB."""
+        for _ in range(30):
+            assert pair.callee.ask(path="/?size=1000000").status == 200
+        return sum(each["replies"] for each in c.keel("vm", "clients", callee)["clients"]
+                   if each["name"] == client)
+
     for number in range(24):
         pair.call_and_leave("large", f"&size={MIB}&n={number}")
-    wait_for(lambda: pair.runs() == {"large": 24}, "the calls to arrive")
+    pair.call_and_leave("open")
+    wait_for(lambda: pair.runs() == {"large": 24, "open": 1}, "the calls to arrive")
+    [client] = {each["client"] for each in c.keel("vm", "requests", callee)["requests"]}
     c.keel("vm", "stop", caller)
     pair.callee.ask(path="/release?tag=large")
-    assert c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 0)["reason"] == ""
+    assert "to fetch" not in c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 1)["reason"]
+    # The caller's host goes on committing responses while it has room. The callee must keep the rest.
+    assert kept_after_a_flood() >= c.vm(caller)["open_calls"] - 1 > 16
     if remedy == "forget":
-        [client] = [each["name"] for each in c.keel("vm", "clients", callee)["clients"]
-                    if each["name"].startswith("vm:") and each["replies"] >= 24]
+        assert c.keel("vm", "abandon", callee, "--client", client)["abandoned"] == 1
         c.keel("vm", "forget", callee, client)
     else:
         c.keel("vm", remedy, caller, *["--accept-loss"] * (remedy == "delete"))
+    pair.callee.ask(path="/release?tag=open")
     if remedy == "start":
         pair.caller.await_answers()
         assert pair.caller.calls() == []
     c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 0)
-    assert pair.runs() == {"large": 24}
+    latest = 0 if remedy == "forget" else 4
+    wait_for(lambda: kept_after_a_flood() <= latest, "the responses to be released", 60)
+    assert (pair.runs()["large"], pair.runs()["open"]) == (24, 1)
 
 
 def test_a_copy_of_the_callee_is_held_and_gets_none_of_its_originals_calls(c, pair, tmp_path):

@@ -99,8 +99,9 @@ Caller caller_of(const HttpRequest& request, const Terms& terms, const std::stri
   for (const auto& [name, text] : lines) {
     // Keel cannot check a signature, so anyone can write a token's claims. They must not be all that a repeat
     // shows.
-    const bool may_be_signed_anew = !declared.contains(name) && (declared.contains(kPerTry + name) ||
-                                                                 (has_secret && is_set_by_proxy(name)));
+    const bool may_be_signed_anew =
+        !declared.contains(name) &&
+        (declared.contains(kPerTry + name) || (has_secret && is_set_by_proxy(name) && is_credential(name)));
     const std::optional<std::string> claims = may_be_signed_anew && std::ranges::count(text, '\n') == 1
                                                   ? lasting_claims(text.substr(name.size()))
                                                   : std::nullopt;

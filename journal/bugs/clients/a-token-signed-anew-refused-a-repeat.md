@@ -10,6 +10,8 @@ Found by a tester (a model), before 0.6.0 was released.
 `Authorization` header or API key that stays the same. `--credential-header '!NAME'` declares any other. The mark is legal in a header's name, so hosts
 and backups of 0.5.0 carry the setting, and ignore it.
 
+The first version also bound the claims in a proxy's header that was no credential, such as `X-Gateway-Signature`, and so refused repeats that had passed. A tester (a model) found that.
+
 **What cannot be fixed by default.** Keel has no key with which to check a signature. So where the token is the only credential, a true repeat and a forgery with
 the same claims look alike, and so do a new opaque token and another caller's. To answer would give a response away without the program's own check, so Keel refuses.
 For the same reason a repeat gets 422 after `--no-client-ca`, if its first try showed a certificate: nothing then tells its caller from anyone else.

@@ -10,5 +10,5 @@ and asked again for the repeat that was waiting.
 **Fix.** Waiting repeats with the same headers share the first one's reply, unless that frees the key. One whose headers differ still asks, since only the VM
 knows which of them were credentials when the key was first used.
 
-**Test.** `CourierTest.EqualRepeatsShareOneReplyUnlessThatFreesTheKey`. It replaces `KeyedRequest.NotYetItsRepeatsBringOneReplyOverASlowLink`, whose clients
-gave all their tries to the router at once. Only a gateway can send a key, and none does that.
+**Test.** `CourierTest.EqualRepeatsShareOneReplyUnlessThatFreesTheKey`. `KeyedRequest.NotYetItsRepeatsBringOneReplyOverASlowLink` shows what is left:
+each repeat that the gateway does pass on brings its own reply.

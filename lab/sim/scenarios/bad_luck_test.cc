@@ -166,5 +166,23 @@ TEST_F(KeyedRequest, TheQuestionOfItsAgeIsRepeated) {
   EXPECT_TRUE(answered(request, kPromised));
 }
 
+// Each try has its own number, so the router cannot join them. Their replies can jam a narrow link.
+// A gateway joins only those whose headers are all equal.
+TEST_F(KeyedRequest, NotYetItsRepeatsBringOneReplyOverASlowLink) {
+  size_t replies = 0;
+  drop([&](const Packet& packet) {
+    return replies += packet.to == D.index && packet.as<Submitted>() != nullptr ? 1 : 0, false;
+  });
+  if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
+  const auto jam = hold(from(A) & to(D) & on_data_lane());
+  clients.patience = 200ms;
+  const Request& request = settle({&D});
+  ASSERT_TRUE(request.submission.idempotency);
+  wait(2s);
+  EXPECT_NOT_YET(replies <= 1);
+  lift(jam);
+  EXPECT_TRUE(answered(request, kPromptly));
+}
+
 }  // namespace
 }  // namespace keel::sim

@@ -144,14 +144,19 @@ TEST_F(InPages, ANamesLatestRepliesOutlastItsOwnersOtherTraffic) {
   pay(kEast, "quiet", 1000);
   pay(kEast, "busy", 5 * limits::kRememberedReplies);
   after_reply.assign(MiB, '.');
-  for (int job = 0; job < 50; ++job, reload()) pay(kEast, fmt::format("job-{}", job), 1);
+  for (int report = 0; report < 50; ++report, reload()) pay(kEast, "reports", 1);
   after_reply.clear();
   pay(kEast, "quiet", 10);
-  pay(kEast, "busy", 2 * limits::kRememberedReplies);
-  const uint64_t floor = status_of("quiet").floor.value();
-  EXPECT_EQ(floor, 1010 - limits::kRememberedReplies / 2 / numbers.size());
-  for (uint64_t number = floor + 1; number <= 1000; ++number)
-    EXPECT_EQ(ask(kEast, "quiet", number), fmt::format("run {}", number));
+  const auto expect_kept = [&](uint64_t count) {
+    pay(kEast, "busy", 2 * limits::kRememberedReplies);
+    EXPECT_EQ(status_of("quiet").floor, 1010 - count);
+    for (uint64_t number = 1011 - count; number <= 1000; ++number)
+      EXPECT_EQ(ask(kEast, "quiet", number), fmt::format("run {}", number));
+  };
+  expect_kept(256);
+  ASSERT_TRUE(remove("reports"));
+  for (int names = 2; names < 64; ++names) pay(kEast, fmt::format("job-{}", names), 1);
+  expect_kept(4096 / 64);
   // The walk must end although all that is left is spared.
   ASSERT_TRUE(remove("busy"));
   pay(kWest, "other", kLag);
