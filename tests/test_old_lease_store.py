@@ -268,4 +268,6 @@ def test_status_does_not_suggest_declaring_a_running_site_lost(start_cluster):
 
     sites = wait_for(with_all_hosts_up, "all hosts to be up, and to complain")["sites"]
     assert [site["hosts_up"] for site in sites["list"]] == [1, 1, 1]
-    assert not [warning for warning in sites["warnings"] if "site lost" in warning]
+    with pytest.raises(CommandFailed) as shown:  # Its exit code tells of the lease store.
+        cluster.keel("status")
+    assert "sites" in shown.value.output and "site lost" not in shown.value.output

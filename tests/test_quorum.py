@@ -2,10 +2,11 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
-from harness import Teller, tally
+from harness import CommandFailed, Teller, tally, wait_for
 
 MEMBERS = ["h1", "h2", "h3"]
 FAULTS = ["kill", "pause", pytest.param("partition", marks=pytest.mark.network_faults)]
@@ -55,6 +56,25 @@ def test_a_vm_is_shown_although_the_first_hosts_that_are_asked_are_cut_off(start
     with ThreadPoolExecutor(10) as pool:
         states = set(pool.map(lambda _: cluster.keel("vm", "show", "teller")["state"], range(30)))
     assert "running" in states and "unknown" not in states
+
+
+@pytest.mark.network_faults
+@pytest.mark.no_stand_ins
+def test_a_deleted_vm_that_runs_beyond_a_cut_hides_no_paused_one(start_cluster):
+    cluster = start_cluster(hosts=5, racks=5)
+    cluster.create_vm("old", hosts=MEMBERS)
+    cluster.create_vm("teller", hosts=["h4", "h5", "h1"])
+    cluster.dev("partition", "h1", "h2", from_=["h3", "h4", "h5", "lease-store"])
+    cluster.dev("kill", "h4")
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h5"])
+    cluster.call("DELETE", "/v1/vms/old?accept_loss=true", via=["h5"], patience=30).check()
+
+    def from_a_host_that_has_the_lease_store():
+        with suppress(CommandFailed):
+            return cluster.keel("status")
+
+    counts = wait_for(from_a_host_that_has_the_lease_store, "a status", timeout=120)["vms"]
+    assert (counts["running"], counts["paused"]) == (0, 1)
 
 
 def test_a_lone_backup_waits_for_a_majority(cluster):

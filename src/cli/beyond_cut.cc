@@ -12,7 +12,8 @@ constexpr Duration kPatience = 500ms;  // Dead hosts make the command wait for a
 
 bool lacks_primary(const Json& vm) { return vm.at("state") == "paused" || vm.at("state") == "unknown"; }
 
-// By name. Only a VM that runs has shown that its host holds the lease.
+// By id, since a deleted VM may still run beyond the cut. Only a VM that runs has shown that its host holds
+// the lease.
 std::map<std::string, Json> running_on(const Cli& cli, const ApiClient& api,
                                        const std::set<std::string>& hosts) {
   std::map<std::string, Json> running;
@@ -28,7 +29,7 @@ std::map<std::string, Json> running_on(const Cli& cli, const ApiClient& api,
     if (!report) return;
     for (Json vm : report->at("vms")) {
       vm["reason"] = fmt::format("its primary {} is cut from some hosts", report->value("host", ""));
-      if (vm.at("state") == "running") running[vm.at("name")] = vm;
+      if (vm.at("state") == "running") running[vm.at("id")] = vm;
     }
   };
   for (const auto& [host, address] : profile->hosts) {
@@ -50,7 +51,7 @@ void correct_listing(const Cli& cli, const ApiClient& api, Json& listing) {
   if (primaries.empty()) return;
   const std::map<std::string, Json> running = running_on(cli, api, primaries);
   for (Json& vm : listing.at("vms")) {
-    const auto found = running.find(vm.value("name", ""));
+    const auto found = running.find(vm.value("id", ""));
     if (found == running.end() || !lacks_primary(vm)) continue;
     for (const auto& [field, value] : found->second.items()) {
       if (vm.contains(field) && field != "replicas")
@@ -59,21 +60,26 @@ void correct_listing(const Cli& cli, const ApiClient& api, Json& listing) {
   }
 }
 
-void correct_status(const Cli& cli, const ApiClient& api, Json& status) {
+void correct_status(const Cli& cli, ApiClient& api, Json& status) {
   Json& counts = status.at("vms");
   if (counts.at("paused") == 0 && counts.at("unknown") == 0) return;
+  const std::map<std::string, Json> running = running_on(cli, api, status.at("hosts").at("down"));
+  if (running.empty()) return;
+  const Result<Json> listing = api.get("/v1/vms?brief=true");  // The status has no ids.
+  if (!listing) return;
   Json& problems = status.at("problems");
-  for (const auto& [name, vm] : running_on(cli, api, status.at("hosts").at("down"))) {
+  for (const Json& vm : listing->at("vms")) {
+    const auto found = running.find(vm.value("id", ""));
+    if (found == running.end()) continue;
     const auto problem = std::find_if(problems.begin(), problems.end(),
-                                      [&name = name](const Json& one) { return one.at("vm") == name; });
-    // Only the first problems are listed.
-    const std::string counted = problem != problems.end()  ? problem->value("state", "")
-                                : counts.at("paused") != 0 ? "paused"
-                                                           : "unknown";
-    if (!lacks_primary({{"state", counted}}) || counts.at(counted) == 0) continue;
-    counts[counted] = counts.value(counted, 0) - 1;
+                                      [&](const Json& one) { return one.at("vm") == vm.at("name"); });
+    const Json& counted = problem != problems.end() ? *problem : vm;  // Only the first problems are listed.
+    const std::string state = counted.at("state");
+    if (!lacks_primary(counted) || counts.at(state) == 0) continue;
+    counts[state] = counts.value(state, 0) - 1;
     counts["running"] = counts.value("running", 0) + 1;
-    if (problem != problems.end()) problem->update({{"state", "running"}, {"reason", vm.at("reason")}});
+    if (problem != problems.end())
+      problem->update({{"state", "running"}, {"reason", found->second.at("reason")}});
   }
 }
 

@@ -23,7 +23,7 @@ From reading, a listing of hosts that began before the removal could also end af
 **What remains.** If two of a VM's hosts are cut from all the others, and those keep the lease store, the two look exactly like dead hosts. Those others receive just the same messages in both cases, so their API must give one answer to both. The released manual promises `paused` for two dead hosts,
 and programs wait for it, so it is that, with the reason that no majority answers.
 Commands get the truth if they can reach the primary. `keel vm list` and `keel status` ask the silent hosts of their profile for their own reports, which takes up to 0.5 s more while a VM is paused
-(`test_lists_and_status_ask_the_primary_across_a_split`).
+(`test_lists_and_status_ask_the_primary_across_a_split`). The first try matched VMs by name, and a tester (a model) showed that a deleted VM beyond the cut then hid a paused one. They are matched by id.
 
 **Tests.** `test_a_removed_host_sends_callers_elsewhere_though_others_still_answer_it`, `test_a_host_that_is_cut_from_a_primary_asks_it_through_others`,
 `test_a_command_asks_the_primary_across_a_split_though_another_host_is_nearer`, and three in `views_test.cc`. Two old tests waited for the wrong `paused` as part of their set-up.
