@@ -1,8 +1,15 @@
 """What an original may still do once a copy has replaced it."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
+from harness import wait_for
+from https_receiver import Receiver
+from open_bugs import open_bug
+from test_copy_reviews import review
+from test_old_lease_store import wait_until_status_says_why
 from test_restart import keel
+from test_services import Service
 from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 
 
@@ -29,3 +36,44 @@ def test_a_restored_caller_books_nothing_at_a_replaced_callee(
         cluster.wait_for_vm(pair.caller.name, lambda vm: late.done() or advice in vm["reason"])
         cluster.keel("vm", "delete", ledger, accept_loss=True)
         assert late.result().verdict == (503, "not-sent")
+
+
+@open_bug("a replaced original takes requests again after a rebuild from an earlier snapshot")
+def test_a_replaced_original_stays_closed_through_a_rebuild(
+        start_cluster, callee_program, tmp_path):  # noqa: F811
+    c = start_cluster(hosts=3, racks=3, lease_members=1)
+    with Receiver(c, tmp_path) as receiver:  # A host needs some outlet.
+        receiver.add_outlets()
+    for config in c.directory.glob("servers/*/keeld.toml"):  # A bank's fence would halt the original.
+        config.write_text(re.sub(r"\[outlet\]\nkind.*\naddresses.*\n", "", config.read_text()))
+    c.add_settings("")
+    ledger = Service(c, callee_program, "--memory", 128, "--outlet", "plain").name
+
+    def ask(vm, number):
+        try:
+            return str(c.call("PUT", f"/v1/vms/{vm}/inbox/west/{number}", timeout=8).status)
+        except TimeoutError as refusal:
+            return str(refusal)
+
+    def copy_as(name):
+        c.keel("vm", "export", ledger, tmp_path / name)
+        c.keel("vm", "import", name, tmp_path / name)
+        c.wait_for_vm(name, lambda vm: vm["protected"])
+
+    assert ask(ledger, 1) == "200"
+    copy_as("copy")
+    snapshot = c.dev("snapshot", "lease-store")["snapshot"]
+    assert not review(c, "copy", "--replace", "--withdrawn", "--calls")["held"]
+    assert "replaced by its copy" in ask(ledger, 2)
+    c.dev("kill", *c.hosts)
+    c.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
+    c.dev("restart", "lease-store", *c.hosts)
+    wait_until_status_says_why(c, "h1")
+    wait_for(lambda: keel(c, "lease-store", "rebuild").returncode == 0, "a rebuild")
+    c.wait_until_protected(ledger)
+    assert "replaced by its copy" in ask(ledger, 2)
+
+    copy_as("later")
+    assert not review(c, "later", "--beside-original", "--calls")["held"]
+    c.keel("vm", "start", "later")
+    assert ask("later", 2) == "200", "a copy must not inherit the mark"
