@@ -205,6 +205,21 @@ def test_a_retry_that_reads_of_the_doubt_is_owed_nothing(c, relay, resolved):
     relay.restart()
 
 
+def test_retries_of_a_key_that_has_moved_to_the_table_are_owed_once(c, relay):
+    place = relay.place(BREAK)
+    assert relay.call(place, key="k").status == 504
+    relay.restart()
+    c.keel("vm", "calls", relay.name, "--resolve", relay.calls()[0]["id"], "--as", "sent")
+    for _ in range(3):
+        relay.call_and_leave(place, key="k")
+        relay.await_answers()
+    assert outcomes(c, relay) == ["made"]
+    assert relay.call(place, key="k", body="other").verdict == (422, "key-reused")
+    assert relay.call(place, key="k").verdict == (409, "already-made")
+    wait_for(lambda: not outcomes(c, relay), "the outcome to be consumed")
+    assert (relay.call(place, key="k").status, len(place.arrivals)) == (409, 1)
+
+
 def test_a_call_that_was_paid_at_its_retry_is_among_those_read(c, relay):
     place = relay.place(response(429), response(201))
     assert relay.call(place, key="k", retries=True).status == 201

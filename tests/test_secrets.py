@@ -144,3 +144,12 @@ def test_large_replies_of_a_vm_with_many_secrets_cause_no_failover(c, exposed, t
         replies = list(pool.map(fetch_a_statement, range(8)))
     assert not c.events(kind="claimed", detail="failover")
     assert all(reply.status == 200 for reply in replies)
+
+
+def test_a_trace_of_many_swaps_beside_long_secrets_causes_no_failover(c, tmp_path):  # noqa: F811
+    output(GO, "build", "-o", tmp_path / "payroll", SOURCES / "payroll.go")
+    service = Service(c, tmp_path / "payroll", "--memory", 128, *as_option(os.urandom(15000).hex(), tmp_path))
+    service.ask(number=1, path="/?2000")
+    generation = c.wait_until_protected(service.name)["generation"]
+    assert run_keel(c, "trace", service.name, "east", 1).stdout.count("wage/") > 1000
+    assert c.wait_until_protected(service.name)["generation"] == generation

@@ -13,3 +13,6 @@ Found by the tester `access`, a model. Case: `many-secrets-stall-the-host`.
 **What the first fix missed.** A later tester (a model) found that each reply was still searched once for each secret, so large replies of a VM with 1,500
 caused failovers. A binary search at each byte would still be slow for a reply full of one letter. All searches now use one Aho-Corasick automaton,
 which takes about 30 bytes for each byte of the secrets. Test: `test_large_replies_of_a_vm_with_many_secrets_cause_no_failover` in tests/test_secrets.py.
+
+That made a trace slow, as a third tester (a model) found: it built the automaton once for each swap, and 2,000 swaps caused a failover. It now builds one.
+Test: `test_a_trace_of_many_swaps_beside_long_secrets_causes_no_failover`.

@@ -173,7 +173,13 @@ bool Calls::check_key(CallId id) {
   } else {
     call.effect = Effect::ran;
     call.status = first->status;
-    call.key_is_programs = false;  // The table has it.
+    // It stands for the first one while it is owed, so that further retries join it.
+    call.key_in_pages = true;
+    call.digest = first->digest;
+    call.print = first->print;
+    call.first_allowed = first->first_allowed;
+    call.clock_series = first->clock_series;
+    call.key_expiry = first->key_expiry;
     end_unsent(std::move(call), CallError::already_made, already_made(*first));
   }
   return true;

@@ -291,10 +291,11 @@ void Primary::trace(const Submission& submission, Callback<Fate> done) {
   const auto reads = [this, submission] { inbox_.fate(submission); };
   after_reading(reads, std::move(done), [this, submission](Callback<Fate> answer) {
     Fate fate = inbox_.fate(submission);
-    if (fate.reply) fate.reply = without_secrets(*fate.reply, journal_.state());
+    const Secrets secrets(journal_.state());
+    if (fate.reply) fate.reply = secrets.hide(*fate.reply);
     fate.swaps = ties::swaps_of(journal_.state(), submission.client, submission.number,
                                 Activity::owner_key(submission.client, submission.owner));
-    for (TiedSwap& swap : fate.swaps) swap.key = without_secrets(swap.key, journal_.state());
+    for (TiedSwap& swap : fate.swaps) swap.key = secrets.hide(swap.key);
     after_commit([answer = std::move(answer), fate = std::move(fate)] { answer(fate); });
   });
 }
