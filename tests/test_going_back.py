@@ -18,7 +18,7 @@ def go_back_from_changed_fees(c, tmp_path):
 def test_going_back_fails_and_names_a_file_that_did_not_return(start_cluster, tmp_path):
     c = start_cluster(hosts=3, racks=3, lease_members=1)
     done = go_back_from_changed_fees(c, tmp_path)
-    assert done.returncode == 3 and "/fees" in done.stderr
+    assert done.returncode == 1 and "/fees" in done.stderr
     (tmp_path / "root/fees").write_text("1")
     c.keel("vm", "restart", "vm", root=tmp_path / "root", program="/filer", overwrite="/fees")
     assert c.send("vm", "read /fees") == "1"

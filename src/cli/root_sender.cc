@@ -81,10 +81,10 @@ Result<> check_files_returned(ApiClient& api, const std::string& vm) {
     fmt::print(stderr, "keel: it is not known whether all of {}'s files went back: {}\n", vm,
                printable(found.error().message));
   if (!found || found->conflicts.empty()) return {};
-  return fail(Errc::conflict,
+  // Not a refusal, which would say that nothing was done.
+  return fail(Errc::io,
               "its old program is back, but not its {}, where the guest has written since. A restart with "
-              "the old root "
-              "and --overwrite would set that data aside",
+              "the old root and --overwrite would set that data aside",
               printable(some_of(found->conflicts)));
 }
 
