@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_for
 from https_receiver import Receiver
-from open_bugs import open_bug
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
 from test_restart import keel
@@ -38,7 +37,6 @@ def test_a_restored_caller_books_nothing_at_a_replaced_callee(
         assert late.result().verdict == (503, "not-sent")
 
 
-@open_bug("a replaced original takes requests again after a rebuild from an earlier snapshot")
 def test_a_replaced_original_stays_closed_through_a_rebuild(
         start_cluster, callee_program, tmp_path):  # noqa: F811
     c = start_cluster(hosts=3, racks=3, lease_members=1)

@@ -6,6 +6,8 @@ Found by a tester (a model), as what [an earlier fix](a-replaced-original-took-c
 
 **Cause.** Only the original's record said that it was replaced.
 
-**Fix.** None yet.
+**Fix.** The original's primary copies the note into the VM's replicated state, and obeys either. The note is kept under the VM's id, so no copy inherits it.
+
+**Cost, and what is left.** One checkpoint. The note is still lost if etcd forgets it before any primary of the original has committed it, as when the original is without a quorum from the replacement until the restore.
 
 **Test.** `test_a_replaced_original_stays_closed_through_a_rebuild`.

@@ -42,6 +42,7 @@ enum Kind : uint32_t {
   kForgotten = 210,    // One for each name, with its floor.
   kAwaited = 211,      // One for each session (awaited.h). An older holder must not meet it.
   kNameReused = 212,   // By the id of the VM whose name it is, so that no copy inherits it.
+  kReplaced = 213,     // By the VM's id, for the same reason.
   kCallerFence = 480,  // One for each VM that has called, by its name.
   kKeyTakers = 482,
 

@@ -23,6 +23,9 @@ struct ReassignedNote {
 struct ReusedNote {
   bool reused = false;
 };
+struct ReplacedNote {
+  std::string copy;
+};
 struct CalledNote {
   bool called = false;
 };
@@ -33,6 +36,7 @@ struct FloorNote {
 }  // namespace
 
 KEEL_FIELDS(ReusedNote, (1, reused));
+KEEL_FIELDS(ReplacedNote, (1, copy));
 KEEL_FIELDS(CalledNote, (1, called));
 KEEL_FIELDS(FloorNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
@@ -153,6 +157,15 @@ void note_name_reused(Journal& journal, VmId vm) {
   if (is_name_reused(journal.state(), vm)) return;
   journal.record(
       device::Extension{extension::kNameReused, to_hex(vm.value), protobuf::encode(ReusedNote{true})});
+}
+
+std::string replaced_by(const DeviceState& state, VmId vm) {
+  return read_note<ReplacedNote>(state, extension::kReplaced, to_hex(vm.value)).copy;
+}
+
+void note_replaced(Journal& journal, VmId vm, const std::string& copy) {
+  if (!copy.empty() && replaced_by(journal.state(), vm).empty())
+    journal.record(as_note(extension::kReplaced, to_hex(vm.value), ReplacedNote{copy}));
 }
 
 bool was_called(const DeviceState& state) { return state.extensions.contains({extension::kCalled, ""}); }

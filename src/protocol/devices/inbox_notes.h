@@ -38,6 +38,9 @@ void raise_inherited_floor(Journal& journal, const std::string& owner, Floor flo
 // As in the VM's record, which a rebuild of the lease store may have to make from the replicas alone.
 bool is_name_reused(const DeviceState& state, VmId vm);
 void note_name_reused(Journal& journal, VmId vm);
+// Likewise, the copy that has taken the VM's place. Empty for none.
+std::string replaced_by(const DeviceState& state, VmId vm);
+void note_replaced(Journal& journal, VmId vm, const std::string& copy);
 
 // Whether another VM's state has ever depended on this one's.
 bool was_called(const DeviceState& state);

@@ -109,6 +109,7 @@ void Primary::tick() {
   inbox_.tick(context_.now());
   activity_.tick(context_.now(), [this] { return machine_ ? machine_->cpu_time() : Duration{}; });
   if (group_.record().name_reused && replicated()) inbox_notes::note_name_reused(journal_, local_.meta().vm);
+  if (replicated()) inbox_notes::note_replaced(journal_, local_.meta().vm, group_.record().goal.replaced_by);
   move_clients_to_pages();
   calls_->tick(machine_ != nullptr);
   ask_calling_vms();
@@ -202,7 +203,9 @@ std::string Primary::why_closed() const {
   if (state.import.open) return "the VM is being imported";
   if (state.exit && !restart_ && !policy_restarts()) return "the VM's guest has exited";
   const Goal& goal = group_.record().goal;
-  if (!goal.replaced_by.empty()) return "the VM has been replaced by its copy " + goal.replaced_by;
+  const std::string copy =
+      goal.replaced_by.empty() ? inbox_notes::replaced_by(state, local_.meta().vm) : goal.replaced_by;
+  if (!copy.empty()) return "the VM has been replaced by its copy " + copy;
   return goal.run ? "" : "the VM is stopped";
 }
 
