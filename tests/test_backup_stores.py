@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from datetime import datetime, timezone
 
 import pytest
@@ -12,6 +13,7 @@ import pytest
 from backup_store import Store, await_backups
 from faulty_bucket import bucket_for
 from harness import BUILD, wait_for
+from open_bugs import open_bug
 from test_backups import FAILED, create, objects, pay_and_back_up
 from test_data_dir import in_mounts_of, restart_with_mounts
 
@@ -156,6 +158,17 @@ def test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start(start_cl
     assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 3"
 
 
+@open_bug("a host that has never had the store's share mounted sends a base into the bare folder")
+def test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    point, share = c.directory / "backups", c.directory / "share"
+    share.mkdir()
+    restart_with_mounts(c, "h1", f"mount --bind {share} {point}")  # Whichever backup is chosen lacks it.
+    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
+    wait_for(lambda: [*point.glob("teller.*/9*"), *share.glob("teller.*/9*")], "a base")
+    assert not list(point.iterdir())
+
+
 def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_one(start_cluster):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     store = Store(c.directory / "backup.key", c.directory / "backups")
@@ -170,7 +183,7 @@ def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_on
     assert books_in(store, c, "teller") == "sound 2"
 
 
-def test_the_store_needs_no_new_base_when_both_backups_lose_their_disks(start_cluster, tmp_path):
+def test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks(start_cluster, tmp_path):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     (root := tmp_path / "root").mkdir()
     shutil.copy(BUILD / "guests/bookkeeper", root)
@@ -189,5 +202,14 @@ def test_the_store_needs_no_new_base_when_both_backups_lose_their_disks(start_cl
         c.dev("restart", host)
         c.wait_until_protected("teller")
     away.rename(c.directory / "backups")
+    returned = time.monotonic()
+    due = c.wait_until_protected("teller")["checkpoint"]
+
+    def has_caught_up():
+        back_s = time.monotonic() - returned  # The lag from before that is this test's doing.
+        backup = c.get("/v1/vms/teller")["backup"]
+        assert not backup or min(backup["lag_s"], back_s) <= 10
+        return backup and (backup["checkpoint"] or 0) >= due
+    wait_for(has_caught_up, "the store to catch up")
     assert await_backups(c, "teller")["teller"]["backup"]["base"] == before["backup"]["base"]
     Store(c.directory / "backup.key", c.directory / "backups").run("verify", "teller")

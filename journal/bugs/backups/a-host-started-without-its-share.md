@@ -10,4 +10,4 @@ Found by a developer (a model), as what [an earlier fix](a-store-below-a-mount-p
 
 **Cost, and what is left.** If a share becomes a plain folder for good, that file must be removed. A new host that has never seen the share still writes one base into the bare folder before it gives way, and the real store then needs a new base too.
 
-**Test.** `test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start` and `MovesAwayFromAHostWithAnotherStore`.
+**Test.** `test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start` and `MovesAwayFromAHostWithAnotherStore`. `test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share` shows what is left.

@@ -10,4 +10,4 @@ Found by a developer (a model), as what [an earlier fix](passing-errors-and-a-st
 
 **Cost, and what is left.** The primary's host compresses and encrypts meanwhile. After a change of key, a busy VM's base can be begun by each host in turn.
 
-**Test.** `test_the_store_needs_no_new_base_when_both_backups_lose_their_disks`, and for the time `KeepsWithinTenSecondsAndNeedsNoBaseWhenBothBackupsLoseTheirDisks`.
+**Test.** `test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks`, which counts from the store's return, and `KeepsWithinTenSecondsAndNeedsNoBaseWhenBothBackupsLoseTheirDisks`.
