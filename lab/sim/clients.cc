@@ -78,6 +78,7 @@ void Clients::hear(Request& request, const Result<Answer>& answer) {
   sim.trace("order {}: {:.60}", request.order, answer ? answer->reply : answer.error().message);
   if (answer) world_.audit.released(answer->reply, "promise 1: a client got a reply");
   if (request.refusal) return;
+  request.met_full_room = !answer && answer.error().is(reason::kKeysFull);
   if (!answer) {
     if (answer.error().code == Errc::unknown || did_nothing(answer.error().code)) return;
     // Only this try's number is too old.

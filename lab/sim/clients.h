@@ -16,6 +16,7 @@ struct Request {
   std::optional<Duration> answered_at;
   std::string reply;
   std::optional<Error> refusal;
+  bool met_full_room = false;  // The last that its client heard was that the room for keys is full.
 
   bool open() const { return !answered_at && !refusal; }
   Duration took() const { return answered_at ? *answered_at - sent_at : Duration::max(); }

@@ -239,22 +239,30 @@ class Trial {
         continue;
       probes.push_back(&clients_.send(vm, {}));
     }
+    std::vector<std::pair<const Request*, Duration>> recovered;
     for (const Request* probe : probes) {
       sim_.run_until([&] { return !probe->open(); }, probe->sent_at + kPromisedOutage - sim_.now());
-      if (probe->open() && recover_if_log_is_destroyed(probe->submission.vm)) continue;
-      expect_answer(*probe, kPromisedOutage, "after the faults ended");
+      if (probe->open() && recover_if_log_is_destroyed(probe->submission.vm)) {
+        recovered.emplace_back(probe, sim_.now() - probe->sent_at + kPromisedOutage);
+      } else {
+        expect_answer(*probe, kPromisedOutage, "after the faults ended");
+      }
     }
+    for (const auto& [probe, limit] : recovered) expect_answer(*probe, limit, "with a forced recovery");
   }
 
-  // By the audit's own account, and not by what the hosts say.
+  // By the audit's own account, and not by what the hosts say. A log that still shows its length must be the
+  // longest, and one that does not must have had all that the others have.
   bool has_destroyed_log(VmAudit& vm) {
     const Member* rotten = world_.audit.rotten ? vm.record().member_on(*world_.audit.rotten) : nullptr;
     if (rotten == nullptr) return false;
-    const Freshness its = vm.replica(rotten->host).freshness();
-    const auto is_behind = [&](const Member& other) {
-      return &other == rotten || vm.replica(other.host).freshness() < its;
-    };
-    return !vm.intact(*rotten) || (!its.whole && std::ranges::all_of(vm.record().members, is_behind));
+    const ReplicaAudit& its = vm.replica(rotten->host);
+    return std::ranges::all_of(vm.record().members, [&](const Member& member) {
+      if (&member == rotten) return true;
+      const ReplicaAudit& other = vm.replica(member.host);
+      if (its.id() != rotten->replica) return its.ever_held(other.durable());
+      return !its.freshness().whole && other.freshness() < its.freshness();
+    });
   }
 
   // Suspects cannot show that the end of such a log was never committed, so the VM must wait for consent.
@@ -376,14 +384,28 @@ class Trial {
     nemesis_.relent();
   }
 
-  // The least that what has been copied so far could take, at the rate that this cluster allows.
-  Duration time_for_copies(const VmAudit& vm) {
+  // What one copy has to carry, as read from the holder's store.
+  uint64_t bytes_in_images(const VmRecord& record) {
+    uint64_t total = 0;
+    for (const Space space : {Space::memory, Space::disk, Space::state}) {
+      std::ignore = read_image(world_.host(record.holder).store(), record.id, space,
+                               [&](uint32_t, std::string_view page) {
+                                 if (page.find_first_not_of('\0') != std::string_view::npos)
+                                   total += page.size();
+                               });
+    }
+    return total;
+  }
+
+  // The least that what has been copied so far could take, at the rate that this cluster allows. Bytes beyond
+  // those that were needed earn no time.
+  Duration time_for_copies(const VmAudit& vm, uint64_t needed) {
     const VmStatus status = world_.status(vm.record()).value_or(VmStatus{});
     const auto heir = std::ranges::find(status.replicas, vm.record().goal.primary.value_or(HostId{}),
                                         &FollowerStatus::host);
-    return heir == status.replicas.end()
-               ? 0s
-               : Duration(Duration(1s) * heir->copied_bytes / world_.setup.node.copy_bytes_per_s);
+    return heir == status.replicas.end() ? 0s
+                                         : Duration(Duration(1s) * std::min(heir->copied_bytes, needed) /
+                                                    world_.setup.node.copy_bytes_per_s);
   }
 
   // An undisturbed move takes one claim, and ends where it was asked to.
@@ -396,7 +418,8 @@ class Trial {
     const auto claimed = [&] { return vm.record().generation != before.generation; };
     const Duration end = sim_.now() + kPromisedOutage;
     sim_.run_until(claimed, kPromisedOutage);
-    while (!claimed() && !sim_.failed() && sim_.now() < end + time_for_copies(vm))
+    const uint64_t needed = claimed() || before.member_on(to) != nullptr ? 0 : bytes_in_images(before);
+    while (!claimed() && !sim_.failed() && sim_.now() < end + time_for_copies(vm, needed))
       sim_.run_until(claimed, 10ms);
     expect_answer(clients_.send(before.name, {}), kUnstalled, "after a move");
     if (vm.record().holder != to || vm.record().generation.value != before.generation.value + 1) {
@@ -456,11 +479,12 @@ class Trial {
     sim_.fail("the cluster never came to rest: {}", trouble);
   }
 
-  // A full room rightly refuses new keys. It counts as used up only by the clients' own account.
+  // A full room rightly refuses new keys. A client must have been told so, and the clients' own account must
+  // bear that out.
   void grow_used_up_key_room() {
     const Request* open = clients_.first_open();
     const VmAudit* vm =
-        open != nullptr && open->submission.idempotency ? operator_.find(open->submission.vm) : nullptr;
+        open != nullptr && open->met_full_room ? operator_.find(open->submission.vm) : nullptr;
     if (vm == nullptr) return;
     uint64_t kept = 0;
     for (const Request& each : clients_.requests()) {

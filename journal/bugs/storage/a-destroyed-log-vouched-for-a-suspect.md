@@ -12,7 +12,8 @@ Known from [an earlier fix](a-damaged-replica-is-not-gone.md), which made it a c
 The two cases can leave the same bytes, since no disk records a commit before its output leaves. [A log whose end can still be read](two-bad-bits-in-recent-logs.md) causes no pause.
 
 The simulator met the pause in seed 70011425, where the only copy of an uncommitted checkpoint is lost before a power cut, and reported it as a failure.
-Its operator now runs a forced recovery, but only if the audit's own account shows a destroyed log that may have been the longest. The run still fails if that loses a commit.
+Its operator now runs a forced recovery, but only if the audit's own account shows a destroyed log that had all that the others have. The run still fails if that loses a commit,
+or if the VM does not answer within 3 s of it. It also fails on a pause beside a shorter log of unknown length, which Keel cannot tell from the longest.
 
 **What is left.** An emptied disk shows no length. One of those beside an old disk looks just like one beside a power cut, after which the VM must resume.
 
