@@ -31,6 +31,19 @@ def test_a_body_without_a_length_ends_only_with_close_notify(c, relay):
     assert "the status 200" in resolve_as_not_sent(c, relay.name, "--without-proof").stderr
 
 
+def test_a_201_is_remembered_through_a_move(c, receiver, program):
+    reconfigure(c, receiver.table("brief", 'idempotency_header = "Idempotency-Key"\nkey_lifetime_s = 20'))
+    relay, gate = Relay(c, program, "--outlet", "brief", receiver=receiver), Gate(response(502))
+    c.wait_until_protected(relay.name)
+    place = relay.place(Cut(response()[:-3]), gate, *[response(502)] * 99, outlet="brief")
+    relay.call_and_leave(place, key="k")
+    wait_for(lambda: len(place.arrivals) == 2, "the resend")
+    c.keel("vm", "move", relay.name)
+    gate.open()
+    wait_for(lambda: relay.calls()[0]["state"] == "in_doubt", "the doubt", 60)
+    assert "the status 201" in resolve_as_not_sent(c, relay.name, "--without-proof").stderr
+
+
 def test_a_redirect_leads_back_through_the_outlet_or_names_its_service(relay, receiver):
     origin = f"https://{receiver.ip}:{receiver.server_address[1]}"
 
@@ -99,7 +112,7 @@ def test_a_waiting_call_is_refused_when_its_outlet_changes_its_kind(c, receiver,
 
 def test_a_call_that_another_vm_has_answered_was_sent(c, pair):
     assert pair.call(f"/?size={MIB + 1}").verdict == (502, "too-large")
-    assert resolve_as_not_sent(c, pair.caller.name).returncode == REFUSED
+    assert resolve_as_not_sent(c, pair.caller.name, "--without-proof").returncode == REFUSED
 
 
 def test_a_copy_asks_the_callee_about_its_originals_call(c, pair, tmp_path):

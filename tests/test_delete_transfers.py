@@ -62,3 +62,10 @@ def test_a_service_is_kept_while_a_request_pauses_between_its_swaps(c, root):  #
         [request] = c.keel("vm", "requests", till.name)["requests"]
         c.keel("vm", "abandon", till.name, "--client", request["client"])
     c.keel("vm", "delete", till.name)
+
+
+def test_a_worker_is_kept_while_another_thread_waits_for_requests(c, tmp_path):
+    output("cc", "-O2", "-static", "-pthread", "-I", SOURCES / "../../include", "-o", tmp_path / "worker",
+           SOURCES / "threaded_transferrer.c")
+    begin_transfer(c, tmp_path / "worker")
+    check_is_kept(c, "worker")

@@ -17,7 +17,7 @@ keel_library(keel_protocol
           holder/activity.cc program/secrets.cc program/text_search.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           devices/work.cc devices/past_restarts.cc
           devices/debts.cc devices/extensions.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
-          devices/debt_list.cc devices/debt_repeats.cc          calls/long_polls.cc holder/call_ring.cc holder/deletion.cc holder/restart_turns.cc node/node_asking.cc
+          devices/debt_list.cc devices/debt_repeats.cc          calls/long_polls.cc holder/deletion.cc holder/restart_turns.cc node/node_asking.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           holder/health.cc holder/succession.cc
           calls/call_book.cc calls/call_clock.cc calls/call_text.cc calls/calls.cc calls/calls_doubts.cc calls/calls_sending.cc

@@ -10,7 +10,7 @@
 //	/dawdle    pays, and pays again and answers an hour later
 //	/convert   answers, and makes a debit, sends its outlet a GET, makes a credit and books both
 //	/transfer  answers, and makes transfers of two payments each, for ever
-//	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set
+//	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set. It takes $CREDIT_MS
 //	/health    pays first, if $HEALTH_PAYS is set
 //	/crash     exits with 1
 //
@@ -91,6 +91,11 @@ func poll(client http.Client) {
 	}
 }
 
+func sleepFor(variable string) {
+	wait, _ := time.ParseDuration(os.Getenv(variable) + "ms")
+	time.Sleep(wait)
+}
+
 func main() {
 	fmt.Println("began")
 	kept := make(chan string, 100)
@@ -121,6 +126,7 @@ func main() {
 			}()
 		},
 		"/credit": func(string) {
+			sleepFor("CREDIT_MS")
 			if os.Getenv("CALLS_BACK") != "" {
 				pay("call-back")
 			}
@@ -149,9 +155,7 @@ func main() {
 	if os.Getenv("QUEUE_FIRST") != "" {
 		queued.Wait()
 	}
-	if wait, err := time.ParseDuration(os.Getenv("START_MS") + "ms"); err == nil {
-		time.Sleep(wait)
-	}
+	sleepFor("START_MS")
 	server := &http.Server{Addr: ":8080"}
 	go server.ListenAndServe()
 

@@ -26,3 +26,6 @@ but `sent` would then be the only way on, and a retry would be told that a payme
 A reported attempt with no answer may still have run, and there the operator's question to the receiver remains the only check.
 
 **Its tests.** The last four of tests/test_call_responses.py, and `CallOutcomes.ALateReportOfNoAnswerAllowsNotSent`.
+
+**What the second fix missed.** A third tester (a model) found that a 201 with a cut body was only in the holder's memory, and a move during the resend lost it. It is now in the call's record, and is what a leaving
+holder reports. A late report of another 3xx is no proof either. See `test_a_201_is_remembered_through_a_move`.

@@ -11,8 +11,10 @@ an ordinary service from ever finishing. The time decides only when the restart 
 
 **Cost.** Such a restart keeps requests waiting for 2 s longer.
 
-**What that fix missed.** A program that has closed its port at SIGTERM takes no call back. Its callee stayed silent, so its grace stood still for ever. The restart now asks the silent callees what they wait for, and
-those in turn. If all paths lead back to this VM, the grace runs. The program is then killed with its call owed, and the command says so. Failing the call back, as Linux would, was considered, but
-nothing tells it from another call, which must wait for the next program.
+**Still open.** A program that has closed its port at SIGTERM takes no call back. Its callee stays silent, so its grace stands still until a restart with `--finish-within` takes over.
+
+**A failed try.** The restart asked the silent callees what they were waiting for, and let the grace run if all paths led back to this VM. A tester (a model) then gave a slow callee one unrelated
+call to the ending VM, and the program was killed with a confirmed payment unmade. Nothing outside the callee's program shows which of its calls a handler waits for, so that was undone: a restart that waits loses nothing.
+Failing the call back, as Linux would, has the same flaw, since any other call must wait for the next program.
 
 **Test.** `test_a_restart_lets_in_the_call_back_for_which_a_request_waits` and the two after it in tests/test_pending_output.py.

@@ -30,7 +30,7 @@ void Calls::doubt(Call call, const std::string& why, CallError error) {
   if (is_mine(call)) call.senders.back().reported = true;
   call.stage = CallStage::in_doubt;
   call.effect = open.effect;
-  call.status = open.last_status;
+  if (!is_success(call.status)) call.status = open.last_status;
   call.report_follows = !open.report_came;
   call.why = why;
   turn_callers_away(std::move(call), error, text);

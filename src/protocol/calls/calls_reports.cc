@@ -32,6 +32,7 @@ void Calls::leave_flights() {
     std::shared_ptr<Flight> flight = std::exchange(open.flight, nullptr);
     if (flight) flight->on_end = nullptr;
     if (!call.has_effect || call.senders.empty() || call.is_to_vm()) continue;
+    if (is_success(open.last_status)) flight = nullptr;  // That says more than a resend can.
     if (open.state == Open::State::answered) flight = std::make_shared<Flight>(Flight{open.last});
     if (!flight && open.maybe_sent)
       flight = std::make_shared<Flight>(Flight{{Delivery::unknown, what_happened(call), open.last_status}});
@@ -77,7 +78,8 @@ bool Calls::on(const CallReport& report) {
   if (attempt.delivery == Delivery::pending) return false;
   const Call* known = book_.find(report.call);
   if (known == nullptr || known->senders.empty() || known->stage == CallStage::answered) return true;
-  if (!is_success(attempt.status)) note_reported(*known, report.sender);
+  if (attempt.status == 0 || attempt.status >= 500 || is_refusal(attempt.status))
+    note_reported(*known, report.sender);
   if (known->stage == CallStage::in_doubt) {
     note_late_report(*known, report);
     return true;

@@ -323,6 +323,11 @@ void Calls::try_again(const Call& call) {
   Open& open = open_.at(id);
   Attempt& last = open.last;
   last.response = {};
+  if (is_success(last.status)) {  // A later holder must know of that, whatever its own attempts get.
+    Call paid = call;
+    paid.status = last.status;
+    book_.put(std::move(paid));
+  }
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
   if (!has_left && last.why.empty()) return schedule(id, now);

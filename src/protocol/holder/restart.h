@@ -13,7 +13,6 @@
 #include <variant>
 
 #include "protocol/devices/releases.h"
-#include "protocol/holder/call_ring.h"
 #include "protocol/program/program_trial.h"
 
 namespace keel {
@@ -203,7 +202,6 @@ class Restart {
   bool probes_ = false;   // As in RestartRequest.
   size_t abandoned_ = 0;  // Requests that the old program left open.
   Duration heard_outlet_{};
-  CallRing ring_;
   std::map<std::string, uint64_t> first_swaps_;  // How many each outlet had when `finishing` began.
 };
 

@@ -325,8 +325,7 @@ void Restart::step(Stopping& state) {
   Primary& p = primary_;
   const Duration looked_at = std::exchange(state.looked_at, now());
   const bool at_once = progress_.grace == Duration{};
-  const bool waits_for_itself = ring_.is_closed(p.context_, p.local_.meta().name, p.pending_outputs());
-  const bool is_silent = outlet_is_silent() && progress_.spares_swaps && !waits_for_itself;
+  const bool is_silent = outlet_is_silent() && progress_.spares_swaps;
   wait_ = devices().exit                               ? Wait::nothing
           : vm_is_stopped() && !at_once && !work_.kill ? Wait::start
           : is_silent                                  ? Wait::outlet
