@@ -19,6 +19,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A parting swap was dropped because its socket was in an epoll](swaps/a-parting-swap-in-an-epoll-was-dropped.md)
 - [A program started on an owed list that nobody had acknowledged](swaps/a-program-started-on-an-owed-list.md)
 - [A program that crashed with its memory full lost its last swaps](swaps/full-program-lost-its-last-swaps.md)
+- [A read between two legs of a transfer passed for idleness](swaps/a-read-between-two-legs-passed-for-idle.md)
 - [A restart between two tries of a call made a swap unknown to its service](swaps/swap-between-two-tries-was-made-unknown.md)
 - [A restart did not wait for a payer that gave other calls up](swaps/a-payer-that-gave-other-calls-up-was-not-awaited.md)
 - [A restart paid held swaps whose callers had given up](swaps/held-swaps-were-paid-when-callers-gave-up.md)
@@ -171,6 +172,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [One leaf was lost on both hosts](storage/one-leaf-was-lost-on-both-hosts.md)
 - [One refilled VM set a late volume aside](storage/one-refilled-vm-set-a-late-volume-aside.md)
 - [Read errors that came and went ended a VM](storage/read-errors-that-came-and-went-ended-a-vm.md)
+- [The doubt about lost roots was forgotten](storage/doubt-about-lost-roots-was-forgotten.md)
 - [The scrub missed keys, roots and the last VMs](storage/the-scrub-missed-keys-roots-and-last-vms.md)
 - [Two bad bits in recent logs cost commits](storage/two-bad-bits-in-recent-logs.md)
 - [Two hung reads silenced a host's other VMs](storage/hung-reads-took-the-machines-workers.md)
@@ -196,6 +198,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A rebuild lowered the level for a host that had been refused](recovery/rebuild-lowers-the-level.md)
 - [A rebuild paused every VM and then could not finish](recovery/rebuild-pauses-and-fails.md)
 - [A rebuild paused everything and waited for a full disk](recovery/a-rebuild-waited-for-a-full-disk.md)
+- [A rebuild reopened a replaced original](recovery/a-rebuild-reopened-a-replaced-original.md)
 - [A rebuild seated a lost log](recovery/a-rebuild-seated-a-lost-log.md)
 - [A rebuild started a VM that an operator had stopped](recovery/rebuild-starts-a-stopped-vm.md)
 - [A rebuild took two stale replicas for a majority](recovery/rebuild-trusts-two-stale-replicas.md)
@@ -268,6 +271,8 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Growing a mapped file killed the guest](guests/growing-a-mapped-file.md)
 - [Handlers that slept before they allocated ended a service](guests/sleeping-handlers-ended-a-service.md)
 - [Java took its children for dead](guests/java-took-its-children-for-dead.md)
+- [Large calls that waited for room ended a service](guests/waiting-calls-ended-a-service.md)
+- [Loans of places ended a service](guests/loans-ended-a-service.md)
 - [Long polls held up a service](guests/long-polls-held-up-a-service.md)
 - [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
 - [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
@@ -276,13 +281,16 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Ordinary programs and roots were refused](guests/ordinary-programs-refused.md)
 - [Private mappings showed stale bytes](guests/private-mappings-showed-stale-bytes.md)
 - [Responses that came together ended a service](guests/responses-that-came-together-ended-a-service.md)
+- [Responses that were read late blocked further calls](guests/late-responses-blocked-calls.md)
 - [Sleeping handlers passed for long polls, and ended a service](guests/sleepers-passed-for-long-polls.md)
 - [Sockets and set-ID bits ignored users](guests/sockets-and-set-id-bits-ignored-users.md)
 - [Stores to a shared mapping were lost after a failed call](guests/stores-lost-after-a-failed-call.md)
+- [Stuck swaps lifted a service's concurrency](guests/stuck-swaps-lifted-the-concurrency.md)
 - [The kernel was loaded over a mapping](guests/the-kernel-was-loaded-over-a-mapping.md)
 - [The monotonic clock went back to zero at a restart](guests/monotonic-clock-went-back-at-a-restart.md)
 - [The request that others waited for was shut out](guests/awaited-request-was-shut-out.md)
 - [There was no /dev/shm](guests/there-was-no-dev-shm.md)
+- [Unread bodies blocked a call back](guests/unread-bodies-blocked-a-call-back.md)
 - [Unread bodies pile up after a 202](guests/unread-bodies-pile-up-after-a-202.md)
 - [What a service had sent was dropped when it left](guests/service-leaves-early.md)
 - [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
@@ -487,6 +495,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A busy service had all its calls refused](calls/a-busy-service-had-all-calls-refused.md)
 - [A call in doubt left the owed list unread](calls/a-call-in-doubt-left-the-owed-list.md)
 - [A call on the owed list lost its key](calls/an-owed-call-lost-its-key.md)
+- [A called VM's 4xx freed its key](calls/a-called-vms-4xx-freed-its-key.md)
 - [A held retry outlived its key](calls/a-held-retry-outlived-its-key.md)
 - [A key was forgotten after 1,024 later calls](calls/a-key-was-forgotten-after-1024-calls.md)
 - [A paid call was listed only by its refused try](calls/a-read-entry-showed-the-refused-try.md)
@@ -502,6 +511,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An equal retry got 422 after `varying_headers` had changed](calls/an-equal-retry-got-422-after-a-change-of-terms.md)
 - [An outlet's new kind stranded its calls](calls/an-outlets-new-kind-stranded-calls.md)
 - [Another account's payment got the first one's 200](calls/another-accounts-call-got-a-200.md)
+- [Call numbers would wrap around after 168 rebuilds of etcd](calls/call-numbers-wrapped-around.md)
 - [Calls ended in doubt needlessly](calls/calls-ended-in-doubt-needlessly.md)
 - [Keel's own key was no UUID](calls/keels-key-was-no-uuid.md)
 - [Placement did not count the tables of calls](calls/placement-did-not-count-the-tables.md)
