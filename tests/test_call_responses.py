@@ -213,3 +213,12 @@ def test_a_host_that_crashed_with_the_answer_gives_no_proof(start_cluster, progr
         wait_for(lambda: "may still send" not in resolve_as_not_sent(c, relay.name).stderr, "its return")
         assert relay.calls()
         check_needs_the_operators_word(c, relay.name)
+
+
+@pytest.mark.parametrize("status", [302, 303])
+def test_a_call_whose_redirect_was_cut_short_was_sent(c, relay, status):
+    place = relay.place(Cut(response(status, b"see the receipt", "Location: /v1/receipt")[:-3]))
+    assert relay.call(place, key="k").verdict == (504, "in-doubt")
+    resolved = resolve_as_not_sent(c, relay.name)
+    relay.call(place, key="k")
+    assert (resolved.returncode, len(place.arrivals)) == (REFUSED, 1)

@@ -25,6 +25,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A restart paid held swaps whose callers had given up](swaps/held-swaps-were-paid-when-callers-gave-up.md)
 - [A retry that only polled passed for a parting swap](swaps/a-retry-that-polled-passed-for-a-parting-swap.md)
 - [A retry that timed out at once passed for a parting swap](swaps/a-late-retry-passed-for-a-parting-swap.md)
+- [A slow read passes for a long poll](swaps/a-slow-read-passes-for-a-long-poll.md)
 - [A thread that a restart held back passed for idle](swaps/a-held-thread-passed-for-idle.md)
 - [After a power cut or a rebuild, a VM waited for an outlet that it did not need](swaps/vm-waited-for-an-outlet-it-did-not-need.md)
 - [An abandonment never reached the program](swaps/an-abandonment-never-reached-the-program.md)
@@ -273,6 +274,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Java took its children for dead](guests/java-took-its-children-for-dead.md)
 - [Large calls that waited for room ended a service](guests/waiting-calls-ended-a-service.md)
 - [Loans of places ended a service](guests/loans-ended-a-service.md)
+- [Loans of places grow slow](guests/loans-of-places-grow-slow.md)
 - [Long polls held up a service](guests/long-polls-held-up-a-service.md)
 - [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
 - [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
@@ -491,6 +493,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Calls to HTTPS services and other VMs
 
+- [A 302 that was cut short allows not-sent](calls/a-cut-302-allows-not-sent.md)
 - [A 303 after a payment ended as the kernel's 404](calls/a-redirect-ended-as-a-404.md)
 - [A busy service had all its calls refused](calls/a-busy-service-had-all-calls-refused.md)
 - [A call in doubt left the owed list unread](calls/a-call-in-doubt-left-the-owed-list.md)

@@ -248,7 +248,7 @@ struct GuestState {
   PieceWait piece_wait = PieceWait::between_copies;
   Transfer transfer = Transfer::none;
   std::array<Standstill, 8> standstills{};  // The latest long ones, the oldest first.
-  int64_t transfer_resumes_by = 0;  // While that is paused.
+  int64_t transfer_resumes_by = 0;          // While that is paused.
 
   bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
 };

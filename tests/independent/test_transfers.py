@@ -30,7 +30,7 @@ def create_vms(cluster: Cluster, banks: list[Bank], folder: Path) -> None:
     subprocess.run(["env", "CGO_ENABLED=0", "go", "build", "-o", go / "teller", source], check=True)
     subprocess.run([HERE.parents[1] / "examples/python/make-root", python], check=True)
     shutil.copy(HERE / "transfers/teller.py", python)
-    ledger = f'[outlets.{LEDGER}]\nkind = "vm"\nvm = "{LEDGER}"\n'
+    ledger = f'[outlets.{LEDGER}]\nkind = "vm"\nvm = "{LEDGER}"\nno_effect_statuses = [429]\n'
     cluster.add_settings("".join(bank.outlet() for bank in banks) + ledger)
     options = {LEDGER: ["--root", go],
                GO: ["--root", go, "--outlet", LEDGER, "--reconciles", "--env", "RECONCILES=1"],

@@ -11,3 +11,5 @@ Found by a tester (a model), as what [an earlier fix](a-replaced-original-took-c
 **Cost, and what is left.** One checkpoint. The note is still lost if etcd forgets it before any primary of the original has committed it, as when the original is without a quorum from the replacement until the restore.
 
 **Test.** `test_a_replaced_original_stays_closed_through_a_rebuild`.
+
+A tester (a model) has since shown what is left, with an original whose hosts were down when it was replaced. tests/test_open_originals.py is expected to fail.
