@@ -6,6 +6,8 @@ import subprocess
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 import test_http_outlets as outlets
 import test_vm_outlets as vm_outlets
 from harness import wait_for

@@ -4,10 +4,11 @@
 
 **How it showed.** A thread made a debit, a GET and a credit. A plain restart or delete during the GET exited with 0 if two earlier GETs of that path had taken 0.5 s, or if the GET retried one that had timed out.
 
-**Cause.** `PolledPaths` guesses from times and paths which reads are long polls, so that a service which polls can be restarted. It takes a closed connection for a late answer, and its verdict on a path outlasts payments.
+**Cause.** `PolledPaths` guesses from times and paths which reads are long polls, so that a service which polls can be restarted. It took a closed connection for a late answer, and its verdict on a path outlasted payments.
 
-**Fix.** Still open, and not yet tried. The guess should go: a program could declare its polls, and any other read after an outcome would count as work.
+**Fix.** A read is a poll only if it renews one that was really answered late, since the last payment. A program that polls so between two payments
+still passes for idle, as one that sleeps there does.
 
-**Cost.** None yet.
+**Cost.** A program that pays for each piece of news is idle only once a poll has brought none. Until then its plain restart is refused.
 
-**Test.** tests/test_open_polls.py, which is expected to fail.
+**Test.** tests/test_slow_reads.py.

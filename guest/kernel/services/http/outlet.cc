@@ -171,8 +171,10 @@ class Client final : public SocketServer {
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
-    if (unanswered_.empty() && unsent_.empty() && !large_) open_read_.reset();
-    if (unanswered_.empty() && unsent_.empty() && !large_) open_read_.reset();
+    if (open_read_ && unanswered_.empty() && unsent_.empty() && !large_) {
+      open_read_->note_answered();
+      open_read_.reset();
+    }
     if (!paused_ && std::exchange(full_, false)) socket_->wake_writer();
     if (closing_ && unanswered_.empty() && unsent_.empty() && !large_ && !std::exchange(closed_, true))
       socket_->shutdown(SHUT_WR);

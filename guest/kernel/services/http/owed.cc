@@ -372,11 +372,12 @@ HeldBack::HeldBack() { ++writers_held_back; }
 HeldBack::~HeldBack() { --writers_held_back; }
 
 OpenRead::OpenRead(std::string_view path) : path_(std::hash<std::string_view>()(path) | 1), began_(now()) {
-  if (!polled_paths.begin(path_, serials, has_read_since_idle) && has_read_since_idle)
-    amid_transfer_.emplace();
+  if (!polled_paths.begin(path_, serials) && has_read_since_idle) amid_transfer_.emplace();
 }
 
-OpenRead::~OpenRead() { polled_paths.end(path_, serials, now() - began_); }
+OpenRead::~OpenRead() { polled_paths.end(path_, serials, answered_after_); }
+
+void OpenRead::note_answered() { answered_after_ = now() - began_; }
 
 WaitQueue& all_blocked() {
   static WaitQueue queue;

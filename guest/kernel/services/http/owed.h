@@ -63,9 +63,12 @@ class OpenRead {
   OpenRead& operator=(const OpenRead&) = delete;
   ~OpenRead();
 
+  void note_answered();
+
  private:
   const uint64_t path_;
   const int64_t began_;
+  int64_t answered_after_ = 0;  // A read that its program gives up was not answered late.
   std::optional<HeldBack> amid_transfer_;
 };
 

@@ -12,20 +12,16 @@ namespace keel::kernel {
 // `payments` counts the program's requests for outcomes.
 class PolledPaths {
  public:
-  // Whether this read is a poll: it renews one that ended late, with no payment in between.
-  bool begin(uint64_t path, uint64_t payments, bool follows_outcome) {
+  // Whether this read is a poll: it renews one that was answered late, with no payment in between.
+  bool begin(uint64_t path, uint64_t payments) const {
     const auto last = std::ranges::find(ended_late_, path, &Read::path);
-    if (last == ended_late_.end()) return false;
-    const bool renews = last->payments == payments;
-    // A program that pays for each piece of news renews its poll only when there was none.
-    last->is_known = last->is_known || (renews && !follows_outcome);
-    return renews || last->is_known;
+    return last != ended_late_.end() && last->payments == payments;
   }
 
   void end(uint64_t path, uint64_t payments, int64_t wait) {
     const auto last = std::ranges::find(ended_late_, path, &Read::path);
     if (last != ended_late_.end()) {
-      *last = wait > kLate ? Read{path, payments, last->is_known} : Read{};
+      *last = wait > kLate ? Read{path, payments} : Read{};
     } else if (wait > kLate) {
       ended_late_.at(added_++ % ended_late_.size()) = {path, payments};
     }
@@ -37,7 +33,6 @@ class PolledPaths {
   struct Read {
     uint64_t path = 0;
     uint64_t payments = 0;
-    bool is_known = false;
   };
 
   std::array<Read, 64> ended_late_{};

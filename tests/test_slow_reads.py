@@ -7,7 +7,6 @@ import pytest
 from cashier import Cashier
 from harness import wait_for
 from https_receiver import Gate, Receiver, response
-from open_bugs import open_bug
 from test_languages import GO, output
 from test_restart import keel
 
@@ -59,7 +58,6 @@ def root(tmp_path_factory):
 
 
 @pytest.mark.parametrize("end", ["restart", "delete"])
-@open_bug("two slow reads of a path make a later one pass for a long poll", race=True)
 def test_earlier_slow_reads_make_no_idle_moment_of_a_read_between_two_payments(
         start_cluster, root, tmp_path, end):
     c, gate = start_cluster(hosts=3, racks=3, lease_members=1), Gate()
@@ -78,7 +76,6 @@ def test_earlier_slow_reads_make_no_idle_moment_of_a_read_between_two_payments(
         wait_for(lambda: len(paid) == 2, "the credit")
 
 
-@open_bug("the retry of a read that timed out passes for a long poll", race=True)
 def test_the_retry_of_a_read_that_was_never_answered_is_no_idle_moment(start_cluster, root, tmp_path):
     c, gate = start_cluster(hosts=3, racks=3, lease_members=1), Gate()
     with Receiver(c, tmp_path) as receiver:
