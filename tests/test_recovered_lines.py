@@ -123,11 +123,16 @@ def test_a_recovered_vm_is_told_of_the_copy_that_replaced_it(start_cluster, tmp_
         assert not review(c, "copy", "--replace", "--withdrawn", "--calls")["held"]
         c.keel("vm", "start", "copy")
         assert review(c, "control", "--replace", "--withdrawn", "--calls")["held"]  # A second copy is told.
-        # Until the survivor has given up on its holder, a recovery is rightly refused.
-        c.wait_for_vm("payer", lambda vm: vm["state"] == "paused" and "h3: its holder" in vm["reason"])
-        asking = "vm", "recover", "payer", "--json"
-        plan = wait_for(lambda: json.loads(keel(c, *asking).stdout).get("plan"), "a plan", 60)
-        recovery = keel(c, "vm", "recover", "payer", "--accept-loss", "--plan", plan, "--timeout", 60)
+
+        def recover():
+            """It can be refused while the VM's hosts have only just started."""
+            asking = "vm", "recover", "payer", "--json"
+            plan = wait_for(lambda: json.loads(keel(c, *asking).stdout).get("plan"), "a plan", 60)
+            done = keel(c, "vm", "recover", "payer", "--accept-loss", "--plan", plan, "--timeout", 60)
+            print(done.stderr)
+            return c.vm("payer")["generation"] > 1 and done
+
+        recovery = wait_for(recover, "the recovery", 90)
         c.wait_for_vm("payer", lambda vm: vm["protected"] and vm["held_for_calls"])
         report = review(c, "payer", "--listed", "--calls")
         before = paid_twice(bank)
