@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, Cluster, network, wait_for
-from harness.cluster import run
+from harness.cluster import WITH_CORES, run
+from post_mortem import describe_server, pytest_runtest_makereport, watching  # noqa: F401
 
 pytest_plugins = ["schedule"]
 
@@ -46,11 +47,13 @@ def running_cluster(directory, stand_ins=True, **options):
     """Its logs stay in the directory, and its data does not."""
     with network.fresh_network() if ISOLATED else nullcontext():
         try:
-            with Cluster.start(directory, no_stand_ins=not stand_ins, **options) as cluster:
+            with (Cluster.start(directory, no_stand_ins=not stand_ins, **options) as cluster,
+                  watching(cluster)):
                 yield cluster
-                logs = {name: server["log"] for name, server in cluster.servers.items()}
-                ended = [logs[s["name"]] for s in cluster.dev("status")["servers"] if s["state"] == "exited"]
-                assert not ended, "a server ended by itself, or a test killed it and did not restart it"
+                ended = "\n".join(describe_server(Path(server["log"]).parent)
+                                  for server in cluster.dev("status")["servers"]
+                                  if server["state"] == "exited")
+                assert not ended, f"a server ended by itself, or a test killed it for good\n{ended}"
         finally:
             for data in [*directory.glob("servers/*/data"), *directory.glob("snapshots")]:
                 shutil.rmtree(data)
@@ -92,5 +95,6 @@ def steady_cluster(tmp_path_factory):
 def bench():
     """bench(NAME) gives the report of tests/workloads/NAME.toml, whose checks and limits must all hold."""
     def run_workload(name):
-        return json.loads(run(BUILD / "bin/keel", "--json", "bench", WORKLOADS / f"{name}.toml", timeout=600))
+        return json.loads(run(*WITH_CORES, BUILD / "bin/keel", "--json", "bench", WORKLOADS / f"{name}.toml",
+                              timeout=600))
     return run_workload

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD
-from harness.cluster import CommandFailed, keel, run
+from harness.cluster import WITH_CORES, CommandFailed, keel, run
 
 ROOT = Path(__file__).parents[1]
 KEEL = BUILD / "bin/keel"
@@ -36,7 +36,7 @@ def small(tmp_path, duration, rest=""):
 
 
 def bench(tmp_path, *arguments):
-    command = [KEEL, "bench", "--json", "--dir", tmp_path, *arguments]
+    command = [*WITH_CORES, KEEL, "bench", "--json", "--dir", tmp_path, *arguments]
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr + done.stdout
     return json.loads(done.stdout)

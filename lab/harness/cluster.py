@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import resource
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +17,8 @@ from harness.api import Api, Response, tls_context
 BUILD = Path(os.environ.get("KEEL_BUILD_DIR", Path(__file__).parents[2] / "build")).absolute()
 Json = dict[str, Any]
 T = TypeVar("T")
+# Before a command, this lets the servers that it starts leave cores in their folders.
+WITH_CORES = ["prlimit", f"--core={resource.getrlimit(resource.RLIMIT_CORE)[1]}:"]
 
 
 class CommandFailed(Exception):
@@ -65,8 +68,8 @@ class Cluster:
     @contextmanager
     def start(cls, directory: Path, **options: object) -> Iterator["Cluster"]:
         """Takes the options of `keel dev up`. The cluster ends with the block, or with this thread."""
-        command = ["setpriv", "--pdeathsig", "KILL", str(BUILD / "bin/keel"), "--json", "dev", "up",
-                   *flags(options | {"dir": directory, "foreground": True})]
+        command = ["setpriv", "--pdeathsig", "KILL", *WITH_CORES, str(BUILD / "bin/keel"), "--json", "dev",
+                   "up", *flags(options | {"dir": directory, "foreground": True})]
         with subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
                               start_new_session=True) as up:
             try:

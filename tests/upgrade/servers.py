@@ -11,9 +11,10 @@ from pathlib import Path
 
 from harness import Cluster, network, wait_for
 from harness.api import Api
-from harness.cluster import run
+from harness.cluster import WITH_CORES, run
 from harness.processes import stat_fields
 from keel_client import KeelError
+from post_mortem import watching
 
 # The machine's /dev/shm holds a file for each host, by its name, which a crash of that host must remove.
 H1, H2, H3, H4 = HOSTS = [f"h{n}-{secrets.token_hex(4)}" for n in range(1, 5)]
@@ -60,7 +61,8 @@ class Site:
         with network.fresh_network() if network.permitted() else nullcontext():
             site = cls(directory, build)
             try:
-                yield site
+                with watching(site.cluster):
+                    yield site
             finally:
                 site.crash(*site.processes)
 
@@ -75,7 +77,7 @@ class Site:
             build = self.installed.get(server, self.build)
             with open(self.folder(server) / "output.log", "a") as log:
                 self.processes[server] = subprocess.Popen(
-                    ["setpriv", "--pdeathsig", "KILL", *under, str(self.folder(server) / "run")],
+                    ["setpriv", "--pdeathsig", "KILL", *WITH_CORES, *under, str(self.folder(server) / "run")],
                     stdout=log, stderr=log, start_new_session=True,
                     env=os.environ | {"PATH": f"{build}/bin:{os.environ['PATH']}"})
 
