@@ -71,6 +71,27 @@ def test_a_primary_behind_a_slow_link_lets_go(start):
     assert time.monotonic() < began + PROMISED_S
 
 
+def test_a_payment_does_not_wait_for_the_timeout_of_an_answer_that_is_stuck(start):
+    cluster = start(hosts=3)
+    before = len(cluster.audit())
+    cluster.bank("behave", reply_ms=[60_000, 60_000])
+    with ThreadPoolExecutor() as pool:
+        paid = pool.submit(pays, cluster, "h2", timeout=20)
+        wait_for(lambda: cluster.audit()[before:], "the bank to decide")
+        cluster.bank("behave")
+        assert paid.result()
+    # After the timeout, the same holder would have opened its stream under a second token.
+    assert all(entry["attempt"] == 1 for entry in cluster.audit()[before:])
+
+
+def test_a_dead_backup_is_replaced_though_the_other_is_distant(start):
+    cluster = start(hosts=6, racks=3, repair_after=1)
+    cluster.dev("slow-net", "h3", delay_ms=400)
+    cluster.dev("kill", "h2")
+    wait_for(lambda: any("h2" not in event["detail"] for event in cluster.events(kind="members_changed")),
+             "members without h2", 40)
+
+
 def test_a_runner_that_a_debugger_holds_does_not_keep_its_vm(start):
     cluster = start(hosts=3)
     runner, = children_of(cluster.server("h1")["pid"])

@@ -38,6 +38,10 @@ Result<> Imitation::admit(std::function<void()> request) {
 
 std::optional<Duration> Imitation::draw_delay() {
   if (std::bernoulli_distribution(behaviour_.lose_reply)(random_)) return std::nullopt;
+  return draw_lateness();
+}
+
+Duration Imitation::draw_lateness() {
   if (behaviour_.reply_median_ms == 0) return Duration{};
 
   const double sigma = std::log(behaviour_.reply_p99_ms / behaviour_.reply_median_ms) / kNormalP99;

@@ -19,6 +19,7 @@ class Imitation {
   Result<> admit(std::function<void()> request);
   // How late the answer to the next batch is. Nothing if it is lost.
   std::optional<Duration> draw_delay();
+  Duration draw_lateness();  // Of an answer that is not lost.
 
  private:
   void release();

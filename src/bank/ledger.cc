@@ -111,6 +111,11 @@ uint64_t Ledger::last_applied(const std::string& stream) const {
   return found == streams_.end() ? 0 : found->second.last_applied;
 }
 
+bool Ledger::has_token(const std::string& stream, Token token) const {
+  const auto found = streams_.find(stream);
+  return found != streams_.end() && found->second.token == token;
+}
+
 // The only place where keys, tokens and numbers change, so that a replay cannot differ from the first run.
 void Ledger::change_state(const AuditEntry& entry) {
   if (entry.kind == AuditKind::opened) streams_[entry.stream].token = entry.token;

@@ -34,6 +34,7 @@ class Ledger {
 
   std::optional<std::string> value(const std::string& key) const;
   uint64_t last_applied(const std::string& stream) const;
+  bool has_token(const std::string& stream, Token token) const;
 
  private:
   struct Stream {

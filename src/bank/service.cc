@@ -180,11 +180,22 @@ class HttpService final : public Service {
     if (Result<> fit = check_backlog(); !fit) return fit;
     if (is(request, "POST", {"v1", "streams", "*", "open"})) {
       return parse(request.body, read_token).map([&](Token token) {
-        answer_when_durable(respond, to_response(ledger_.open(request.path[2], token), write_opened));
+        serve_open(request.path[2], token, respond);
       });
     }
     if (is(request, "GET", {"v1", "streams", "*"})) return serve_history(request, respond);
     return serve_anyone(request, respond);
+  }
+
+  void serve_open(const std::string& stream, Token token, const HttpRespond& respond) {
+    // A bank that is slow to tell outcomes is no quicker for a sender that looks for them.
+    const bool looks = token.attempt > 0 && ledger_.has_token(stream, token);
+    const Duration delay = looks ? imitation_.draw_lateness() : Duration{};
+    HttpResponse response = to_response(ledger_.open(stream, token), write_opened);
+    if (delay == Duration{}) return answer_when_durable(respond, std::move(response));
+    run_after(executor_, delay, lifetime_.guard([this, respond, response = std::move(response)] {
+      answer_when_durable(respond, response);
+    }));
   }
 
   Result<> serve_operator(const HttpRequest& request, const HttpRespond& respond) {

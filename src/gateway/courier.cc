@@ -120,6 +120,9 @@ void Courier::end(const Errand& errand, Result<std::string> reply) {
         repeat->done({reply});
         return true;
       });
+      // The others must ask the VM whether it is theirs too, but need not fetch it.
+      const Bytes at_hand = repeats.empty() ? Bytes() : Bytes(std::string(*reply));
+      for (const auto& repeat : repeats) repeat->submission.reply_at_hand = at_hand;
     }
     thin_out(repeats);
     if (repeats.empty()) {

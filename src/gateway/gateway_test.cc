@@ -128,6 +128,14 @@ TEST_F(CourierTest, EqualRepeatsShareOneReplyUnlessThatFreesTheKey) {
   EXPECT_EQ(sent_[2].idempotency.value().binding, "bob");
 }
 
+TEST_F(CourierTest, ARepeatWithOtherHeadersAsksWithTheReplyAtHand) {
+  for (const char* headers : {"try 1", "try 2"}) deliver(Idempotency{"key", "same", 1h, {}, headers});
+  answer_last("HTTP/1.1 200 OK\r\n\r\n");
+  EXPECT_EQ(delivered_.size(), 1);
+  ASSERT_EQ(sent_.size(), 2);
+  EXPECT_EQ(sent_[1].reply_at_hand.view(), "HTTP/1.1 200 OK\r\n\r\n");
+}
+
 TEST(DeletionAges, CountOnlyWhileTheHostRuns) {
   const Exposure deleted{.hostname = "pay.example", .vm_deleted_ns = 5};
   DeletionAges first("", Time());

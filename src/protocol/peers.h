@@ -14,7 +14,7 @@ namespace keel {
 // A copy of what lease/pulse.h knows of another host, at most a tick old.
 struct PulseStatus {
   Life life;
-  bool lapsed = false;  // What this host granted to it has run out, or that life has ended.
+  bool lapsed = false;  // It has been silent for longer than its lease allows, or that life has ended.
   bool ended = false;
   Duration length{};  // Of the latest such grant.
   // What it has granted to this host.

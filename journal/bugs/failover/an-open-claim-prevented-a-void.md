@@ -10,6 +10,6 @@ Found by the tester `audit`, a model. Case: `an-open-claim-prevents-the-void`.
 
 **Cost.** None beyond that of any void.
 
-**What is left.** By reading, another change of members whose fate is unknown, the mark's own included, still prevents a void.
+**What is left.** See [a mark of unknown fate](a-mark-of-unknown-fate-kept-a-member-out.md).
 
 **Test.** `VoidMark.AHandOverThatWaitsForTheLeaseStoreDoesNotPreventIt`.

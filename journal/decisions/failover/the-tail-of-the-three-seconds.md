@@ -29,7 +29,7 @@ The slowest now are at 65% loss and more, where the holder hears nothing and a l
 Three options were not built. Counting lost beats would be one more signal, which a full link also gives. A lower bar for links while the bank is slow would let a stalled bank move VMs.
 A new token after any late answer would keep a slow bank from ever finishing.
 
-**Still open.** A stuck answer that no later one overtakes. And seed 9152280: each repeat of a request with a key has its own number, so each got its own reply of 16 KB, and those jammed a link of 256 KiB/s.
+**Closed later.** [A stuck answer that no later one overtakes](../../bugs/failover/the-banks-only-answer-was-waited-out.md). And [seed 9152280](../../bugs/clients/each-repeat-fetched-its-own-reply.md): each repeat of a request with a key has its own number, so each got its own reply of 16 KB, and those jammed a link of 256 KiB/s.
 
 ## A backup that has just slowed
 The simulator showed this as [closed](relief-and-succession.md), and real processes were silent for 15 s. The guest wrote 20 MB a second, one backup's disk fell to 0.5 MiB/s, and the primary died 0.3 s later.

@@ -112,7 +112,8 @@ void Audit::sent(const HostId& from, const Message& message) {
                  },
                  [&](const Submitted& submitted) {
                    const auto* reply = std::get_if<std::string>(&submitted.answer);
-                   if (reply != nullptr && !questions_.contains(submitted.call))
+                   // One that is left out is checked as its client gets it.
+                   if (reply != nullptr && !submitted.is_at_hand && !questions_.contains(submitted.call))
                      released(*reply, "promise 1: a reply was forwarded");
                  },
                  [](const auto&) {},

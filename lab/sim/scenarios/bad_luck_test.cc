@@ -117,9 +117,29 @@ TEST_F(BadLuck, OneAnswerOfTheBankIsHeldUpAndTheNextIsNot) {
   EXPECT_EQ(recover(), "");
 }
 
-// It cannot be told from a slow bank, which a new token would only make begin again.
-TEST_F(BadLuck, NotYetTheOnlyAnswerOfTheBankIsHeldUp) {
-  EXPECT_NOT_YET(answered(settle_unheard(), kPromised));
+TEST_F(BadLuck, TheOnlyAnswerOfTheBankIsHeldUp) {
+  EXPECT_TRUE(answered(settle_unheard(), kPromised));
+  EXPECT_EQ(generation(), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, SoIsTheFirstLookForIt) {
+  const Request& request = settle_unheard();
+  const auto usual = std::exchange(world.bank.hold_up, [](const HostId&) -> Duration { return 5s; });
+  wait(800ms);
+  world.bank.hold_up = usual;
+  EXPECT_TRUE(answered(request, 1s));
+  EXPECT_EQ(recover(), "");
+}
+
+// A new token would have it refused, and a slow bank would never finish.
+TEST_F(BadLuck, ALookDoesNotFenceABatchThatItOvertakes) {
+  world.bank.hold_up = [&, began = world.sim.now()](const HostId&) -> Duration {
+    return world.sim.now() < began + kPromptly ? 1s : 0s;
+  };
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(world.sim.counters[Sight::bank_fenced_a_call], 0);
+  EXPECT_EQ(recover(), "");
 }
 
 TEST_F(BadLuck, ACrawlingDiskCatchesUpJustBeforeEachHandOver) {
@@ -166,12 +186,16 @@ TEST_F(KeyedRequest, TheQuestionOfItsAgeIsRepeated) {
   EXPECT_TRUE(answered(request, kPromised));
 }
 
-// Each try has its own number, so the router cannot join them. Their replies can jam a narrow link.
-// A gateway joins only those whose headers are all equal.
-TEST_F(KeyedRequest, NotYetItsRepeatsBringOneReplyOverASlowLink) {
+// Each try has its own number. A reply to each could jam a narrow link.
+TEST_F(KeyedRequest, ItsRepeatsBringOneReplyOverASlowLink) {
   size_t replies = 0;
+  size_t bytes = 0;
   drop([&](const Packet& packet) {
-    return replies += packet.to == D.index && packet.as<Submitted>() != nullptr ? 1 : 0, false;
+    if (const auto* submitted = packet.as<Submitted>(); submitted != nullptr && packet.to == D.index) {
+      ++replies;
+      bytes += std::get<std::string>(submitted->answer).size();
+    }
+    return false;
   });
   if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
   const auto jam = hold(from(A) & to(D) & on_data_lane());
@@ -179,9 +203,34 @@ TEST_F(KeyedRequest, NotYetItsRepeatsBringOneReplyOverASlowLink) {
   const Request& request = settle({&D});
   ASSERT_TRUE(request.submission.idempotency);
   wait(2s);
-  EXPECT_NOT_YET(replies <= 1);
+  EXPECT_LE(replies, 1);
+  bytes = 0;  // What was held is counted again as it goes on.
   lift(jam);
   EXPECT_TRUE(answered(request, kPromptly));
+  wait(kPromptly);
+  EXPECT_GE(world.sim.counters[Sight::answers_found_by_key], 9);  // The client compares each with the first.
+  EXPECT_EQ(bytes, request.reply.size());
+}
+
+TEST_F(KeyedRequest, OnlyTheVmSaysWhetherTheReplyAtHandIsTheRightOne) {
+  if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
+  const Request& request = settle({&D});
+  ASSERT_TRUE(answered(request, kPromptly));
+  Submission repeat = request.submission;
+  repeat.client = "gateway-other";
+  const auto ask_with = [&](std::string at_hand) {
+    ++repeat.number;
+    repeat.reply_at_hand = Bytes(std::move(at_hand));
+    const auto answer = std::make_shared<Result<Answer>>();
+    D.node().submit(repeat, [answer](Result<Answer> given) { *answer = std::move(given); });
+    wait(kPromptly);
+    return *answer;
+  };
+  EXPECT_EQ(ask_with("another reply").value().reply, request.reply);
+  repeat.idempotency.value().fingerprint = "another request";
+  const Result<Answer> refused = ask_with(request.reply);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, Errc::conflict);
 }
 
 }  // namespace

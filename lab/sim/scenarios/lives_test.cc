@@ -701,6 +701,69 @@ TEST_F(VoidMark, ATakeoverThatItHoldsUpNamesTheHost) {
   expect_resumes_with(confirmed);
 }
 
+// The parameter is whether the mark lands in the end.
+class UnknownMark : public Lives, public testing::WithParamInterface<bool> {
+ protected:
+  // A has sent the swap that marks C out, and never hears of it again. C is back.
+  void lose_track_of_mark() {
+    world.leases.rule = [&](const HostId&, const Entry& proposed) {
+      const auto record = decode_record({proposed.key, proposed.value, 1});
+      if (!record || std::ranges::none_of(record->members, &Member::out)) return Fate::pass;
+      world.leases.down = true;
+      return GetParam() ? Fate::hold : Fate::drop;
+    };
+    const auto away = drop(touching(C));
+    ASSERT_TRUE(within(kPromised, [&] { return world.leases.down; }));
+    lift(away);
+  }
+
+  void settle_mark() {
+    world.leases.rule = nullptr;
+    world.leases.down = false;
+    world.leases.release();
+    ASSERT_EQ(within(50ms, [&] { return is_out(C); }), GetParam());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Each, UnknownMark, testing::Bool());
+
+TEST_P(UnknownMark, NoTakeoverReliesOnItOnceTheMemberHasCounted) {
+  lose_track_of_mark();
+  wait(1s);
+  const auto old_disk = C.disk.files->copy();
+  drop(touching(B));
+  const Request& confirmed = confirm(A);
+  A.lose_power();
+  C.put_back(old_disk, true);
+  settle_mark();
+  world.network.heal();
+  C.start();
+  EXPECT_FALSE(answered(settle({&B}), 10s));
+  A.start();
+  expect_resumes_with(confirmed);
+}
+
+TEST_P(UnknownMark, TheMemberCountsOnlyOnceBothOthersHaveStoredTheVoid) {
+  drop(to(B) & a<Fence>());
+  lose_track_of_mark();
+  wait(1s);
+  drop(touching(B));
+  EXPECT_FALSE(answered(settle({&A}), kPromised));
+}
+
+TEST_P(UnknownMark, ItsVoidDoesNotOutliveIt) {
+  lose_track_of_mark();
+  wait(1s);
+  world.leases.cut_off = {A.name};
+  settle_mark();
+  world.leases.heal();
+  wait(3s);
+  C.lose_power();
+  wait(3s);
+  ASSERT_TRUE(is_out(C));
+  reboot(A);
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 TEST_F(Lives, NoMemberIsMarkedOutWhileTheLeaseStoreIsDown) {
   world.leases.down = true;
   for (const Host* host : {&B, &C, &B}) {

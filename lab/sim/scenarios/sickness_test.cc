@@ -415,14 +415,14 @@ TEST_F(LargeWrites, NotYetAFailoverDoesNotWaitForACopy) {
   EXPECT_NOT_YET(request.took() < kPromised);
 }
 
-TEST_F(LargeWrites, NotYetAPrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow) {
+TEST_F(LargeWrites, APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow) {
   world.leases.latency = 1s;
   wait(2s);
   world.network.cap(A.index, 64 * KiB);
-  EXPECT_NOT_YET(answered(write_much(), kPromised + 2 * world.leases.latency));
+  EXPECT_TRUE(answered(write_much(), kPromised + 2 * world.leases.latency));
 }
 
-TEST_F(Sickness, NotYetAMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
+TEST_F(Sickness, AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
   world.leases.rule = [&](const HostId&, const Entry& proposed) {
     const auto record = decode_record({proposed.key, proposed.value, 1});
     if (record && std::ranges::any_of(record->members, &Member::out)) world.leases.down = true;
@@ -433,7 +433,8 @@ TEST_F(Sickness, NotYetAMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
   lift(away);
   wait(3s);
   B.lose_power();
-  EXPECT_NOT_YET(answered(settle({&A}), kPromised));
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  EXPECT_EQ(recover(), "");
 }
 
 TEST_F(Sickness, NotYetAVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
@@ -467,6 +468,79 @@ TEST_F(Sickness, NotYetAFailoverComesThoughNoLeaseCouldSpanTheWayToOneBackup) {
   wait(2s);
   A.lose_power();
   EXPECT_NOT_YET(answered(settle({&B}), 60s));
+}
+
+// The parameter picks which backup is distant, as either may be the first to claim.
+class DistantBackup : public Sickness, public testing::WithParamInterface<bool> {
+ protected:
+  void lose_primary(Duration each_way) {
+    world.network.impair(distant.index, {.delay = each_way});
+    wait(6s);  // The leases then have their usual lengths.
+    A.lose_power();
+  }
+
+  Host& near = GetParam() ? B : C;
+  Host& distant = GetParam() ? C : B;
+};
+INSTANTIATE_TEST_SUITE_P(Each, DistantBackup, testing::Bool());
+
+TEST_P(DistantBackup, APaymentIsInTimeOverARoundTripOf400Ms) {
+  lose_primary(200ms);
+  EXPECT_TRUE(answered(settle({&near}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_P(DistantBackup, TheGuestResumesInTimeOverARoundTripOf700Ms) {
+  lose_primary(350ms);
+  EXPECT_TRUE(within(kPromised, [&] { return running_on() == &near; }));
+  EXPECT_EQ(recover(), "");
+}
+
+// It now agrees to a takeover while its grant still runs, and the guest with it. The audit looks for two.
+TEST_P(DistantBackup, APrimaryThatIsOnlyCutOffHasStoppedByThen) {
+  world.network.impair(distant.index, {.delay = 350ms});
+  wait(6s);
+  drop(from(A));
+  ASSERT_TRUE(within(kPromised, [&] { return count(EventKind::suspected, &distant) > 0; }));
+  world.network.impair(distant.index, {});
+  EXPECT_TRUE(answered(settle({&near}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_P(DistantBackup, ItCarriesTheVmAloneWhenTheOtherDies) {
+  world.network.impair(distant.index, {.delay = 350ms});
+  wait(6s);
+  near.lose_power();
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(answered(settle({&A}), kPromised));
+  EXPECT_EQ(count(EventKind::paused), 0);
+  EXPECT_EQ(generation(), 1);
+}
+
+TEST_P(DistantBackup, ADeadMemberIsReplacedBesideIt) {
+  world.network.impair(distant.index, {.delay = 200ms});
+  near.lose_power();
+  operate.set_hosts("vm", {A.name, distant.name, D.name});
+  EXPECT_TRUE(within(10s, [&] { return is_member(D); }));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_P(DistantBackup, ASpareGrantsTheLeaseThatCouldNotSpanTheWayToIt) {
+  choose_spares(world, "vm");
+  wait(1s);
+  drop(from(A) & (to(D) | to(E)));  // Or it would have called one in itself.
+  lose_primary(800ms);
+  EXPECT_TRUE(answered(settle({&near}), 10s));
+  EXPECT_TRUE(answered(settle({&near}), kPromptly));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_P(DistantBackup, AlsoIfThePrimaryDiesAsTheLinkSlows) {
+  choose_spares(world, "vm");
+  wait(6s);
+  world.network.impair(distant.index, {.delay = 800ms});
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&near}), 10s));
+  EXPECT_EQ(recover(), "");
 }
 
 TEST_F(Sickness, LinksThatAllLosePacketsMoveNothing) {

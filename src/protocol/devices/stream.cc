@@ -64,14 +64,12 @@ void Stream::release(uint64_t sendable, uint64_t learned) {
 
 void Stream::pump(Time lease_deadline) {
   lease_deadline_ = lease_deadline;
-  // The service decides in order, so that answer is stuck on its connection. An open gives it too.
-  if (stage_ == Stage::open && !early_.empty() && context_.now() - overtaken_at_ > kOverdue)
-    return close({Errc::unknown, "an answer has not come, though a later one has"});
-  if (!devices_.halted.empty() || devices_.import.open || (stage_ == Stage::open && sent_ >= released_))
+  if (!devices_.halted.empty() || devices_.import.open || (stage_ == Stage::open && answered_ >= released_))
     return;
   const Time now = context_.now();
   if (now >= lease_deadline_) return;
   if (stage_ == Stage::closed && now >= reopen_at_) open();
+  if (in_flight_ > 0 && now >= look_at_) look();
   const size_t window = trouble_.empty() ? kMaxBatchesInFlight : 1;
   while (stage_ == Stage::open && sent_ < released_ && in_flight_ < window) send_batch();
 }
@@ -146,7 +144,10 @@ void Stream::send_batch() {
   const auto begin = state().swaps.begin() + static_cast<ptrdiff_t>(sent_ - state().learned);
   sent_ += count;
   ever_sent_ = std::max(ever_sent_, sent_);
-  if (in_flight_++ == 0) quiet_since_ = context_.now();
+  if (in_flight_++ == 0) {
+    quiet_since_ = context_.now();
+    await_next();
+  }
   context_.ports.outlets.named(outlet_).send(
       name_, token_,
       {for_service(first), {begin, begin + static_cast<ptrdiff_t>(count)}, for_service(settled_)},
@@ -170,16 +171,39 @@ void Stream::on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcom
   pump(lease_deadline_);
 }
 
+// The answer may be stuck on its connection, or the service may be slow. A new token would make a slow one
+// begin again. An open under the present token changes nothing, and gives all that is decided.
+void Stream::look() {
+  const Time now = context_.now();
+  look_at_ = now + (now - awaited_since_) + kOverdue;  // This may get stuck too.
+  const auto seen = [this](const Result<Opened>& opened) {
+    if (!opened) return;  // The batch's own call says whether the stream has failed.
+    const uint64_t before = answered_;
+    take(for_guest(opened->outcomes));
+    if (answered_ == before) return;
+    heard();
+    progressed();
+    pump(lease_deadline_);
+  };
+  context_.ports.outlets.named(outlet_).open(name_, token_, attempt_.guard(seen));
+}
+
 void Stream::take(std::vector<Outcome> outcomes) {
-  if (early_.empty()) overtaken_at_ = quiet_since_;
   for (Outcome& outcome : outcomes) {
     if (outcome.number > answered_ && outcome.number <= sent_) early_[outcome.number] = std::move(outcome);
   }
   while (auto next = early_.extract(answered_ + 1)) {
     ++answered_;
-    overtaken_at_ = quiet_since_;
+    await_next();
     hooks_.deliver(std::move(next.mapped()));
   }
+  // Calls that are stuck have nothing more to tell.
+  if (answered_ == sent_ && std::exchange(in_flight_, 0) > 0) attempt_.renew();
+}
+
+void Stream::await_next() {
+  awaited_since_ = context_.now();
+  look_at_ = awaited_since_ + kOverdue;
 }
 
 void Stream::progressed() {

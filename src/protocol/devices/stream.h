@@ -1,6 +1,7 @@
 // Sends a VM's committed swaps to one outlet's service, each exactly once, and collects their outcomes.
 // After any failure it opens the stream under a new token, which fences whatever was still on its way and
-// says what the service has applied. Nothing is sent on a guess.
+// says what the service has applied. Nothing is sent on a guess. While an answer is only late, it opens the
+// stream under the same token, which fences nothing.
 #pragma once
 
 #include "base/lifetime.h"
@@ -56,7 +57,9 @@ class Stream {
   std::string contradiction(const Opened& opened) const;
   void send_batch();
   void on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcome>> outcomes);
+  void look();
   void take(std::vector<Outcome> outcomes);
+  void await_next();
   void close(const Error& error);
   void progressed();
   void heard();
@@ -86,7 +89,8 @@ class Stream {
   uint64_t sent_ = 0;       // Under the present token.
   uint64_t answered_ = 0;
   std::map<uint64_t, Outcome> early_;  // Answered ahead of their turn.
-  Time overtaken_at_ = kLongAgo;       // Since when those have waited for the same answer.
+  Time awaited_since_ = kLongAgo;      // The answer whose turn it is.
+  Time look_at_ = kLongAgo;
   size_t in_flight_ = 0;
   Lifetime attempt_;
 };

@@ -57,9 +57,8 @@ void Group::read_lives() {
 void Group::update(const VmRecord& record) {
   record_ = record;
   std::erase_if(followers_, [&](const auto& follower) { return !record_.involves(follower.first); });
-  if (std::ranges::none_of(record_.members, &Member::out)) mark_is_void_ = pair_knows_void_ = false;
   if (record_.roster > seating_.roster) reseat({});
-  if (seating_.mark_is_void && !mark_is_void_) reseat(seating_.newcomers);
+  end_needless_void();
   for (const HostId& host : record_.hosts()) enlist(host);
 }
 

@@ -60,7 +60,7 @@ class Group {
   void trim();
 
   // From now on a quorum is a majority of these members too. Empty ends that.
-  void also_require(std::vector<Member> members) { next_ = std::move(members); }
+  void also_require(std::vector<Member> members);
   // Whether those members alone would uphold every commit and lease so far.
   bool next_members_suffice() const;
 
@@ -74,7 +74,9 @@ class Group {
   std::vector<HostId> awaited_witnesses() const;
 
   // For when the lease store cannot unmark a member. It counts again once both others have stored this.
+  // It covers the mark of a change whose fate is unknown, too.
   void void_mark();
+  bool may_void_mark() const;
   bool mark_is_void() const { return mark_is_void_; }  // By this holder's word, or an earlier one's.
 
   bool settled() const { return quorum_vote().has_value(); }
@@ -113,6 +115,8 @@ class Group {
   void enlist(const HostId& host);
   void reseat(std::vector<Seat> newcomers);
   void on_seating(const Seating& stored);
+  void end_needless_void();
+  const std::vector<Member>& marked_members() const;
   void note_void(const HostId& from, const Seating& stored);
   bool counts(const Member& member) const { return !member.out || pair_knows_void_; }
   void pump();
@@ -142,7 +146,7 @@ class Group {
   std::vector<Member> next_;
   Seating seating_;
   std::optional<Seating> warning_;  // Until it is withdrawn.
-  bool mark_is_void_ = false;       // Until the record has no mark.
+  bool mark_is_void_ = false;       // Until no mark is left, or can land.
   bool pair_knows_void_ = false;
   Generation released_;
   bool adopted_ = false;

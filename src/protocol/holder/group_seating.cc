@@ -4,6 +4,11 @@
 #include "protocol/holder/group.h"
 
 namespace keel {
+namespace {
+
+bool any_out(const std::vector<Member>& members) { return std::ranges::any_of(members, &Member::out); }
+
+}  // namespace
 
 void Group::propose(std::vector<Seat> newcomers) {
   if (newcomers != seating_.newcomers) reseat(std::move(newcomers));
@@ -43,6 +48,28 @@ bool Group::proposal_is_durable() const {
          2 * std::ranges::count_if(record_.members, leads_to_it) > std::ssize(record_.members);
 }
 
+void Group::also_require(std::vector<Member> members) {
+  next_ = std::move(members);
+  end_needless_void();
+}
+
+// With the mark of the record, or of a swap that may land and changes nothing else.
+const std::vector<Member>& Group::marked_members() const {
+  return any_out(next_) && same_replicas(next_, record_.members) ? next_ : record_.members;
+}
+
+// Replicas drop a void when they learn of a later roster, so it cannot cover a mark among other members.
+bool Group::may_void_mark() const {
+  if (any_out(next_) && !same_replicas(next_, record_.members)) return false;
+  const auto is_back = [this](const Member& member) { return member.out && votes(member); };
+  return mark_is_void_ || std::ranges::any_of(marked_members(), is_back);
+}
+
+void Group::end_needless_void() {
+  if (!any_out(marked_members())) mark_is_void_ = pair_knows_void_ = false;
+  if (seating_.mark_is_void && !mark_is_void_) reseat(seating_.newcomers);
+}
+
 void Group::void_mark() {
   if (seating_.mark_is_void) return;
   mark_is_void_ = true;
@@ -52,13 +79,11 @@ void Group::void_mark() {
 // A takeover that relies on the mark hears from a sound one of the pair, so only their word matters.
 void Group::note_void(const HostId& from, const Seating& stored) {
   const Member* member = record_.member_on(from);
-  if (!stored.mark_is_void || member == nullptr || member->out ||
-      std::ranges::none_of(record_.members, &Member::out))
-    return;
-  if (stored.generation < generation()) mark_is_void_ = true;
+  if (!stored.mark_is_void || member == nullptr || member->out) return;
+  if (stored.generation < generation() && any_out(record_.members)) mark_is_void_ = true;
   pair_knows_void_ =
       pair_knows_void_ ||
-      (seating_.mark_is_void && std::ranges::all_of(record_.members, [this](const Member& each) {
+      (seating_.mark_is_void && std::ranges::all_of(marked_members(), [this](const Member& each) {
          return each.out || (follower(each) != nullptr && follower(each)->promise->seating == seating_);
        }));
 }

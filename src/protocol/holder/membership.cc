@@ -18,10 +18,6 @@ std::vector<Seat> changed_seats(const std::vector<Member>& before, const std::ve
   return seats;
 }
 
-bool unmarks(const std::vector<Member>& before, const std::vector<Member>& after) {
-  return same_replicas(before, after) && std::ranges::none_of(after, &Member::out);
-}
-
 // An heir has not read its predecessor's note, but has committed all that it covers. A takeover may not have.
 Position latest_commit(const Group& group) {
   const Position noted = group.noted_commit();
@@ -31,13 +27,9 @@ Position latest_commit(const Group& group) {
 
 }  // namespace
 
-// A pending change of who the members are would change which pair must know of the void.
 void Membership::stand_by() {
   const Time now = context_.now();
-  const std::vector<Member>& members = group_.record().members;
-  const auto out = std::ranges::find_if(members, &Member::out);
-  const bool back =
-      out != members.end() && group_.votes(*out) && (!change_ || unmarks(members, change_->members));
+  const bool back = group_.may_void_mark();
   back_since_ = back ? std::optional(back_since_.value_or(now)) : std::nullopt;
   if (back && now - *back_since_ > kPatience) group_.void_mark();
 }
@@ -47,8 +39,7 @@ void Membership::advance(bool taking_over) {
   back_since_.reset();
   // The swap names a revision, so any later record decides it.
   if (change_ && group_.record().revision != change_->before.revision) end_change();
-  if (change_ && change_->sent && now - change_->began > kPatience &&
-      unmarks(change_->before.members, change_->members))
+  if (change_ && change_->sent && now - change_->began > kPatience && group_.may_void_mark())
     group_.void_mark();
   if (now < next_try_) return;
   if (!change_) {
@@ -66,10 +57,20 @@ void Membership::advance(bool taking_over) {
   }
   if (change_->sent || (group_.proposal_is_durable() && group_.next_members_suffice())) {
     send_swap();
-  } else if (now - change_->began > kPatience) {
+  } else if (now - change_->began > kPatience + longest_round_trip()) {
     end_change();
     next_try_ = now + timing::kLease;
   }
+}
+
+// With one member dead, a proposal needs the other however distant that is.
+Duration Membership::longest_round_trip() const {
+  Duration longest{};
+  for (const auto& [host, follower] : group_.followers()) {
+    const Peer& peer = context_.peers[host];
+    if (!peer.silent(context_.now())) longest = std::max(longest, peer.link.round_trip());
+  }
+  return longest;
 }
 
 std::vector<Member> Membership::with_relief() const {

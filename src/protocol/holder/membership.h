@@ -41,6 +41,7 @@ class Membership {
   std::vector<Member> with_mark();
   std::vector<Member> with_fitter_host(bool taking_over);
   bool may_change() const;
+  Duration longest_round_trip() const;
   bool store_answers();
   void note_wait(const std::vector<Member>& members) const;
   void begin_change(std::vector<Member> members);

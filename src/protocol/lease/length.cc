@@ -19,6 +19,7 @@ constexpr int kForLatePulse = 12;
 constexpr int kForLateNode = 2;
 
 constexpr LeasePolicy kPresent{.proving = 1s, .half_life = 400ms};
+constexpr Duration kDistanceSpell = 500ms;
 
 static_assert(kUsualAge + timing::kTick < timing::held(timing::kShortestLease));
 
@@ -35,6 +36,14 @@ Duration Worst::at(const LeasePolicy& policy, Time now) const {
   return std::chrono::duration_cast<Duration>(value_ * std::exp2(-halvings));
 }
 
+void Distance::note(Duration round_trip, Time now) {
+  const Duration distance = std::max(round_trip - 2 * timing::kBeat, Duration{});
+  least_ = std::min(least_, distance);
+  if (now - since_ < kDistanceSpell) return;
+  least_before_ = std::exchange(least_, distance);
+  since_ = now;
+}
+
 // The age of the answer that this one replaces is how long a lease was needed. Delay, loss and stalls at
 // either end all show in it. A gap that no lease could have bridged says nothing about the next.
 void PathRecord::answered(const LeasePolicy& policy, Time asked_at, Time now) {
@@ -42,9 +51,10 @@ void PathRecord::answered(const LeasePolicy& policy, Time asked_at, Time now) {
   const Duration age = now - std::exchange(asked_at_, asked_at);
   // Until beats flow, only heartbeats are answered, and those are further apart.
   const Duration usual = beating(now) && beat_at_ > beats_since_ ? kUsualAge : kUsualAge + timing::kHeartbeat;
+  distance_.note(now - asked_at, now);
   if (age >= timing::kLongestLease) return;
   extra_.note(policy, kForGaps * (age - usual), now);
-  present_extra_.note(kPresent, kForGaps * (age - usual), now);
+  present_extra_.note(kPresent, kForGaps * (age - usual - distance(now)), now);
 }
 
 void PathRecord::beat(Time now) {
@@ -56,14 +66,18 @@ bool PathRecord::proven(const LeasePolicy& policy, Time now) const {
   return now - beat_at_ < kUsualAge && now - beats_since_ >= policy.proving;
 }
 
-Duration PathRecord::length(const LeasePolicy& policy, const Worst& extra, Time now) const {
+Duration PathRecord::length(const LeasePolicy& policy, Duration extra, Time now) const {
   const Duration least = proven(policy, now) ? Duration{} : timing::kLease;
-  return std::max(timing::kShortestLease + extra.at(policy, now), least);
+  return std::max(timing::kShortestLease + extra, least);
 }
 
-Duration PathRecord::length(const LeasePolicy& policy, Time now) const { return length(policy, extra_, now); }
+Duration PathRecord::length(const LeasePolicy& policy, Time now) const {
+  return length(policy, extra_.at(policy, now), now);
+}
 
-Duration PathRecord::present_need(Time now) const { return length(kPresent, present_extra_, now); }
+Duration PathRecord::present_need(Time now) const {
+  return length(kPresent, timing::on_slowest_clock(distance(now)) + present_extra_.at(kPresent, now), now);
+}
 
 void Strain::note(const LeasePolicy& policy, Duration pulse, Duration node, Time now) {
   extra_.note(policy,

@@ -23,6 +23,18 @@ class Worst {
   Time noted_at_ = kLongAgo;
 };
 
+// The round trip that every answer of the last second or so has had, beyond the waits for a beat.
+class Distance {
+ public:
+  void note(Duration round_trip, Time now);
+  Duration value() const { return std::min(least_, least_before_); }
+
+ private:
+  Duration least_{};  // Since `since_`.
+  Duration least_before_{};
+  Time since_ = kLongAgo;
+};
+
 // How promptly another host has been renewing this one's lease.
 class PathRecord {
  public:
@@ -31,16 +43,19 @@ class PathRecord {
   bool beating(Time now) const { return now - beat_at_ <= timing::kLongestLease; }
   bool proven(const LeasePolicy& policy, Time now) const;
   Duration length(const LeasePolicy& policy, Time now) const;
-  Duration present_need(Time now) const;  // The same, with a memory of about a second.
+  // The same, with a memory of about a second. It allows for the distance only once, as that has no tail.
+  Duration present_need(Time now) const;
+  Duration distance(Time now) const { return beating(now) ? distance_.value() : Duration{}; }
 
  private:
-  Duration length(const LeasePolicy& policy, const Worst& extra, Time now) const;
+  Duration length(const LeasePolicy& policy, Duration extra, Time now) const;
 
   Time asked_at_ = kLongAgo;  // For the latest answer.
   Time beats_since_ = kLongAgo;
   Time beat_at_ = kLongAgo;
   Worst extra_;
   Worst present_extra_;
+  Distance distance_;
 };
 
 // How late this host's own threads have been. Load shows here before it has delayed any renewal by much.

@@ -31,7 +31,11 @@ void Pulse::next_term(Path& path) {
 Terms Pulse::extend(Path& path, Duration length, Time now) {
   path.length = std::clamp(length, timing::kShortestLease, timing::kLongestLease);
   path.granted_until = std::max(path.granted_until, now + path.length);
-  path.unheard_after = path.granted_until - now;
+  // The part of a lease that only spans the distance bridges no silence, so a takeover may begin in it.
+  // The longest lease may be less than its holder needs, and has no such part to spare.
+  const Duration spare = path.length < timing::kLongestLease ? path.record.distance(now) : Duration{};
+  path.heard_until = std::max(path.heard_until, now + std::max(path.length - spare, timing::kShortestLease));
+  path.unheard_after = path.heard_until - now;
   return {path.length, path.term};
 }
 
@@ -73,7 +77,7 @@ Pulse::Ticked Pulse::tick(Time now) {
   for (auto& [host, path] : paths_) {
     // A grant made since the last tick has not been waited for all that time.
     if (path.unheard_after > Duration{}) {
-      path.unheard_after = std::max(path.unheard_after - listened, path.granted_until - now);
+      path.unheard_after = std::max(path.unheard_after - listened, path.heard_until - now);
       news_ = news_ || path.unheard_after <= Duration{};
     }
     if (!beating || now - path.needed_at > kLinger) continue;

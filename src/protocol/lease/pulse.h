@@ -67,6 +67,8 @@ class Pulse {
     // What this host has granted to the other.
     uint64_t term = 1;
     Time granted_until = kLongAgo;
+    Time heard_until =
+        kLongAgo;  // The other is not suspected sooner. Only a distant one is before its grant ends.
     Time earlier_terms_until = kLongAgo;
     Duration length = timing::kLease;
     Duration unheard_after{};            // This much more listening in vain, and the grant has lapsed.

@@ -110,11 +110,13 @@ void Heartbeats::test_store() {
   const Time began = context_.now();
   if (began < next_store_test_) return;
   next_store_test_ = Time::max();
-  context_.ports.leases.swap(kNeverWritten, 1, "test",
-                             life_.guard([this, began](const Result<Swapped>& tried) {
-                               next_store_test_ = began + kStoreTestEvery;
-                               store_writable_at_ = tried ? began : kLongAgo;
-                             }));
+  context_.ports.leases.swap(
+      kNeverWritten, 1, "test", life_.guard([this, began](const Result<Swapped>& tried) {
+        next_store_test_ = began + kStoreTestEvery;
+        // A slow store's next answer is as long in coming.
+        const Duration took = context_.now() - began;
+        store_writable_until_ = tried ? context_.now() + took + kStoreTestHolds : kLongAgo;
+      }));
 }
 
 // Backups need each other only in a failover, and by then one may have no descriptor left for a connection.
@@ -204,7 +206,7 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
   if (!heartbeat.check_hosts.empty()) {
     store_doubted_at_ = context_.now();
     test_store();
-    if (context_.now() - store_writable_at_ > kStoreTestHolds) answer.lease_store_reachable = false;
+    if (context_.now() > store_writable_until_) answer.lease_store_reachable = false;
   }
   for (const HostId& host : heartbeat.check_hosts) {
     context_.send(host, DataProbe{});

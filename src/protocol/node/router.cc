@@ -1,6 +1,8 @@
 #include "protocol/node/router.h"
 
 #include "base/codec.h"
+#include "base/hash.h"
+#include "protocol/devices/key_table.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/records/names.h"
@@ -24,6 +26,10 @@ constexpr Duration kAwaitDecline = 400ms;
 // These come from what the VM has committed about the number, so they speak for every try.
 bool is_final(Errc code) {
   return code == Errc::conflict || code == Errc::too_old || code == Errc::abandoned;
+}
+
+bool keeps_key(const Submission& submission) {
+  return submission.idempotency && !submission.idempotency->only_reads;
 }
 
 Result<> check(const Submission& submission) {
@@ -62,10 +68,12 @@ void Router::on(const HostId& from, Submit submit) {
     if (restarts_here(submit.submission.vm)) context_.send(from, Restarting{submit.submission.vm});
     return;
   }
-  const auto answer = [this, from, call = submit.call, name = submit.submission.vm](Result<Answer> result) {
+  const auto answer = [this, from, call = submit.call, name = submit.submission.vm,
+                       at_hand = submit.reply_at_hand](Result<Answer> result) {
     Submitted submitted{.call = call, .name = name};
     if (result) {
-      submitted.answer = std::move(result->reply);
+      submitted.is_at_hand = at_hand && *at_hand == hash64(result->reply, call);
+      if (!submitted.is_at_hand) submitted.answer = std::move(result->reply);
     } else {
       submitted.answer = std::move(result.error());
     }
@@ -83,12 +91,25 @@ void Router::on(const HostId& from, Submitted submitted) {
   const auto found = calls_.find(submitted.call);
   if (found == calls_.end()) return;
   const std::set<uint64_t> repeats = std::move(found->second.repeats);
+  const std::set<uint64_t> behind = std::move(found->second.behind);
   if (auto* reply = std::get_if<std::string>(&submitted.answer)) {
+    if (submitted.is_at_hand) *reply = found->second.submission.reply_at_hand.view();
+    const Bytes at_hand = behind.empty() ? Bytes() : Bytes(std::string(*reply));
     for (const uint64_t id : repeats) finish(id, Answer{*reply, from});
     finish(submitted.call, Answer{std::move(*reply), from});
+    for (const uint64_t id : behind) {
+      // The answer to an earlier try would be about the reply that it had then.
+      if (const auto next = calls_.find(id); next != calls_.end() && next->second.tries == 0)
+        next->second.submission.reply_at_hand = at_hand;
+      route(id);
+    }
     return;
   }
-  finish(submitted.call, tl::unexpected(std::get<Error>(std::move(submitted.answer))));
+  const Error error = std::get<Error>(std::move(submitted.answer));
+  finish(submitted.call, tl::unexpected(error));
+  // If an operator has ended it before it ran, a repeat would run in its place.
+  for (const uint64_t id : behind)
+    error.code == Errc::abandoned ? finish(id, tl::unexpected(error)) : route(id);
   // A refusal speaks only for its own try.
   for (const uint64_t id : repeats) route(id);
 }
@@ -240,13 +261,17 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   }
   if (const Result<> named = check_names_its_vm(call.submission, record.name_reused); !named)
     return finish(id, pass_on(named));
-  if (waits_for_same_call(id, call, record) || !begin_try(id, call)) return;
+  if (waits_for_same_call(id, call, record) || waits_for_same_key(id, call, record) || !begin_try(id, call))
+    return;
   waiting_[record.name].sent_on[{call.submission.client, call.submission.number}] = id;
+  if (keeps_key(call.submission)) waiting_[record.name].sent_with_key[call.submission.idempotency->key] = id;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
   call.missing = false;
   Submit submit{.call = id, .submission = next_try(call), .generation = record.generation, .tells_age = true};
+  if (const Bytes at_hand = std::exchange(submit.submission.reply_at_hand, {}); !at_hand.empty())
+    submit.reply_at_hand = hash64(at_hand.view(), id);
   // It may arrive so late that another VM has the name.
   submit.submission.id_is_the_hosts = !call.submission.vm_id;
   if (!call.submission.vm_id) submit.submission.vm_id = record.id;
@@ -264,6 +289,23 @@ bool Router::waits_for_same_call(uint64_t id, const Call& call, const VmRecord& 
     return false;
   // That one may have been lost.
   if (first.repeats.insert(id).second)
+    context_.send(record.holder, Remind{found->second, record.name, first.tries});
+  return true;
+}
+
+// Only the VM can say whether a repeat has a right to the first one's reply. So it asks too, but only once
+// that reply is at hand.
+bool Router::waits_for_same_key(uint64_t id, const Call& call, const VmRecord& record) {
+  if (!keeps_key(call.submission) || call.tries > 0 || !call.submission.reply_at_hand.empty()) return false;
+  const auto& sent = waiting_[record.name].sent_with_key;
+  const auto found = sent.find(call.submission.idempotency->key);
+  if (found == sent.end()) return false;
+  Call& first = calls_.at(found->second);
+  if (first.tried_on != record.id || first.sent_to != record.generation ||
+      !KeyTable::is_repeat(*first.submission.idempotency, *call.submission.idempotency))
+    return false;
+  // That one may have been lost.
+  if (first.behind.insert(id).second)
     context_.send(record.holder, Remind{found->second, record.name, first.tries});
   return true;
 }
@@ -364,6 +406,10 @@ std::optional<Router::Call> Router::remove(uint64_t id) {
   if (const auto sent = waiting.sent_on.find({call.submission.client, call.submission.number});
       sent != waiting.sent_on.end() && sent->second == id)
     waiting.sent_on.erase(sent);
+  if (const std::optional<Idempotency>& keyed = call.submission.idempotency) {
+    const auto sent = waiting.sent_with_key.find(keyed->key);
+    if (sent != waiting.sent_with_key.end() && sent->second == id) waiting.sent_with_key.erase(sent);
+  }
   if (--waiting.by_owner[call.submission.owner] == 0) waiting.by_owner.erase(call.submission.owner);
   bytes_ -= call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.erase(*call.origin);

@@ -47,6 +47,7 @@ class Router {
     bool missing = false;         // The host that it was last sent to does not have it.
     bool declined = false;
     std::set<uint64_t> repeats;  // Calls that wait for this one's reply.
+    std::set<uint64_t> behind;   // Repeats of its key, which are sent once it has that.
 
     bool may_have_run() const { return !submission.is_question && tries > (declined ? 1 : 0); }
   };
@@ -54,7 +55,8 @@ class Router {
     std::set<uint64_t> calls;
     std::map<std::string, size_t> by_owner;
     std::map<std::pair<std::string, uint64_t>, uint64_t>
-        sent_on;  // The latest call for each client and number.
+        sent_on;                                    // The latest call for each client and number.
+    std::map<std::string, uint64_t> sent_with_key;  // And for each idempotency key.
     Time asked_at = kLongAgo;
     Time asked_all_at = kLongAgo;
     Time next_read = kLongAgo;
@@ -68,6 +70,7 @@ class Router {
   void route(uint64_t id);
   void send_on(uint64_t id, Call& call, const VmRecord& record);
   bool waits_for_same_call(uint64_t id, const Call& call, const VmRecord& record);
+  bool waits_for_same_key(uint64_t id, const Call& call, const VmRecord& record);
   void give(uint64_t id, Call& call, Primary& primary, const VmRecord* record);
   bool begin_try(uint64_t id, Call& call);  // False if it has ended the call instead.
   Submission next_try(const Call& call) const;

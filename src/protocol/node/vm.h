@@ -142,6 +142,7 @@ class Vm {
   Generation given_up_;  // The last that its holder has told this host it has released.
   Generation seen_;      // The latest that the record has shown.
   Duration patience_ = timing::kTakeoverStep;
+  Duration claim_took_{};  // The latest, in the lease store.
   Time abandoned_at_ = kLongAgo;
   bool swapping_ = false;  // A claim, or the first record, is on its way to the lease store.
   bool swapping_for_holder_ = false;

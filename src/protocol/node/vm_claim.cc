@@ -219,11 +219,12 @@ void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
   if (seen.goal.deleted || !replica_.votes() || replica_.given_up_by(seen)) return;
   const VmRecord wanted = seen.claimed_by(context_.self(), context_.life, replica_.meta().promised);
   swapping_ = true;
-  context_.directory.swap(wanted,
-                          life_.guard([this, seen, wanted, released, why](const Result<VmRecord>& now) {
-                            swapping_ = false;
-                            on_claimed(seen, wanted, now, released, why);
-                          }));
+  context_.directory.swap(wanted, life_.guard([this, seen, wanted, released, why,
+                                               began = context_.now()](const Result<VmRecord>& now) {
+    claim_took_ = context_.now() - began;
+    swapping_ = false;
+    on_claimed(seen, wanted, now, released, why);
+  }));
 }
 
 void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
@@ -264,8 +265,10 @@ void Vm::hold(const VmRecord& record, Generation released, Reason why, const std
     patience_ = timing::kTakeoverStep;
     on_primary_(replica_.meta().name);
   };
+  // It must read from the lease store, and if that is slow, the next claimant would need it twice.
+  const Duration patience = patience_ + std::exchange(claim_took_, {});
   holder_ = std::make_unique<Holder>(
-      context_, replica_, warmup_, record, std::max(released, given_up_), patience_,
+      context_, replica_, warmup_, record, std::max(released, given_up_), patience,
       Holder::Hooks{resumed, [this](std::optional<Handover> offer) { on_ended(std::move(offer)); }});
   Group& group = holder_->group();
   group.on_lives = [this] { holder_->advance(); };

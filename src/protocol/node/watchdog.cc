@@ -68,8 +68,7 @@ void Watchdog::on(const HostId& from, const AskAnswer& answer) {
   const Time now = context_.now();
   if (now - answer.asked_at > timing::kSilence) late_at_[from] = now;
   if (!since_ || answer.asked_at < *since_ || answer.asked_at > now) return;
-  // A distant host counts, as long as a lease from it would.
-  if (now - answer.asked_at > timing::held(timing::kLongestLease)) return;
+  // A host counts even if no lease could span the way to it. Its promise is enough to seat a spare.
   const auto [known, added] = answers_.try_emplace(from, Answer{answer, now});
   if (known->second.asked_at < answer.asked_at) known->second = {answer, now};
 }

@@ -318,8 +318,9 @@ struct Announce {
 struct Submit {
   uint64_t call = 0;
   Submission submission;
-  Generation generation;   // Which the sender's record says that the receiver holds.
-  bool tells_age = false;  // The sender answers an AskAge.
+  Generation generation;                  // Which the sender's record says that the receiver holds.
+  bool tells_age = false;                 // The sender answers an AskAge.
+  std::optional<uint64_t> reply_at_hand;  // The digest of the submission's, with `call` as its seed.
 };
 
 // No host sees how long a link has held a Submit. So the receiver of one with an idempotency key asks.
@@ -336,7 +337,8 @@ struct Age {
 struct Submitted {
   uint64_t call = 0;
   std::variant<std::string, Error> answer;
-  std::string name;  // The VM's, which chooses the flow.
+  std::string name;         // The VM's, which chooses the flow.
+  bool is_at_hand = false;  // The reply is the one that the Submit named, and is left out.
 };
 
 // In place of a repeated Submit, from the sixth level on.

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -55,6 +56,8 @@ struct Submission {
   bool is_question = false;
   bool id_is_the_hosts = false;            // The client gave no `vm_id`, and the first host has filled it in.
   std::optional<Idempotency> idempotency;  // Only from the seventh level.
+  // Not sent. What an earlier try with its key was answered, which need not cross a link again.
+  Bytes reply_at_hand;
 
   void count_wait(Duration wait) {
     if (idempotency) idempotency->held_for += wait;

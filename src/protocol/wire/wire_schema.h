@@ -60,6 +60,8 @@ KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Awaits, (1, session), (2, serial), (3, numbers));
 KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_statuses), (480, binding),
             (481, held_for), (482, address), (483, caller), (484, only_reads));
+template <>
+inline constexpr size_t protobuf::kNumberedFields<Submission> = boost::pfr::tuple_size_v<Submission> - 1;
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
             (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
             (294, idempotency));
@@ -144,11 +146,11 @@ KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, appli
 KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last), (560, checkpoints));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
-KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation),
-            (480, tells_age));  // 150 was a count of forgets.
+KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation), (480, tells_age),
+            (680, reply_at_hand));  // 150 was a count of forgets.
 KEEL_FIELDS(AskAge, (1, call), (2, question));
 KEEL_FIELDS(Age, (1, question), (2, held_for));
-KEEL_FIELDS(Submitted, (1, call), (2, answer), (250, name));
+KEEL_FIELDS(Submitted, (1, call), (2, answer), (250, name), (680, is_at_hand));
 KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
 KEEL_FIELDS(Missing, (1, call), (2, tries), (250, name));
