@@ -3,15 +3,16 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
 
 import pytest
 
 from harness import wait_for
 from https_receiver import reconfigure
-from open_bugs import open_bug
 from test_gateway import ask
 from test_http_outlets import c, program  # noqa: F401
 from test_languages import GO, SOURCES, output
+from test_late_readers import clerk  # noqa: F401
 from test_open_services import reply_to
 from test_services import NAMES, parsed
 
@@ -33,13 +34,16 @@ class Ring:
             cluster.keel("vm", "create", vm, *options, program=courier, http=8080, expose=f"{vm}.example",
                          outlet=self.vms[(place + 1) % size])
 
-    def send(self, first, hops, body=b"pay", query=""):
+    def ask(self, first, hops, body, query):
         path = "".join(f"/{self.vms[(first + hop + 1) % len(self.vms)]}" for hop in range(hops))
 
         def unless_inbox_is_full():
             answer = ask(self.cluster, f"{self.vms[first]}.example", f"{path}/{query}", body)
             return answer.headers["Keel-Error"] != "busy" and answer
-        answer = wait_for(unless_inbox_is_full, "room in the inbox", 120)
+        return wait_for(unless_inbox_is_full, "room in the inbox", 120)
+
+    def send(self, first, hops, body=b"pay", query=""):
+        answer = self.ask(first, hops, body, query)
         assert (answer.status, answer.body) == (200, b"%d delivered" % len(body))
 
     def send_together(self, requests):
@@ -76,7 +80,7 @@ def test_busy_vms_that_call_each_other_answer_every_request(c, program):  # noqa
 @pytest.mark.parametrize("size, hops, concurrency", [(2, 5, 1), (3, 1, 2), (4, 4, 2)])
 def test_calls_go_round_a_ring_whose_places_are_all_held(c, courier, size, hops, concurrency):  # noqa: F811
     ring = Ring(c, courier, size, "--concurrency", concurrency)
-    ring.send_together([(first, hops) for first in range(size)] * 5 * concurrency)
+    ring.send_together([(first, hops) for first in range(size)] * 10)
 
 
 def test_large_calls_pass_the_large_requests_that_wait_for_them(c, courier):  # noqa: F811
@@ -105,7 +109,6 @@ def test_a_vm_lends_no_place_to_one_that_its_calls_do_not_lead_to(c, courier):  
         sent.result()
 
 
-@open_bug("VMs that call back wait for ever once both are at their limit of open calls", race=True)
 def test_a_call_back_passes_calls_that_fill_its_outlet(c, courier):  # noqa: F811
     ring = Ring(c, courier, 2, "--memory", 512)
     with ThreadPoolExecutor() as pool:
@@ -115,3 +118,84 @@ def test_a_call_back_passes_calls_that_fill_its_outlet(c, courier):  # noqa: F81
         finally:
             for vm in ring.vms:
                 c.keel("vm", "delete", vm, accept_loss=True)
+
+
+def test_a_call_back_passes_many_calls_that_wait_for_its_callers_lock(c, courier):  # noqa: F811
+    changes = []
+    ring = Ring(c, courier, 2, "--concurrency", 4, "--memory", 256)
+    c.keel("vm", "set", ring.vms[1], concurrency=64)
+
+    def all_are_answered():
+        queued, now = c.vm(ring.vms[0])["queued_requests"], time.monotonic()
+        if not changes or changes[-1][0] != queued:
+            changes.append((queued, now))
+        times = sorted({round(at - changes[0][1]) for _, at in changes})
+        assert now - changes[-1][1] < 10, f"{queued} still wait, and others got in only at {times} s"
+        return sent.done()
+
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(ring.send_together, [(0, 2, b"", "?lock")] * 20 + [(1, 1, b"", "?pass")] * 40)
+        try:
+            wait_for(all_are_answered, "the answers", 120)
+            sent.result()
+        finally:
+            for vm in ring.vms:
+                c.keel("vm", "delete", vm, accept_loss=True)
+
+
+def test_a_lock_holders_call_passes_many_whose_calls_back_wait_for_that_lock(c, courier):  # noqa: F811
+    ring = Ring(c, courier, 2, "--concurrency", 4, "--memory", 256)
+    c.keel("vm", "set", ring.vms[1], concurrency=128)
+    c.keel("vm", "stop", ring.vms[0])
+    crowd, sent = [(1, 2, b"", "?last")] * 20, []
+    with ThreadPoolExecutor() as pool:
+        for requests, calls in ((crowd, 20), ([(1, 1, b"", "?lock")], 21), (crowd, 41)):
+            sent.append(pool.submit(ring.send_together, requests))
+            c.wait_for_vm(ring.vms[1], lambda vm: vm["open_calls"] == calls)
+        c.keel("vm", "start", ring.vms[0])
+        for each in sent:
+            each.result()
+
+
+def test_a_call_back_passes_more_small_calls_than_may_be_open(c, clerk):  # noqa: F811
+    vms = Ring(c, clerk, 2, "--memory", 1024, "--concurrency", 64).vms
+
+    def fan_out(vm, other):
+        question = f"/{other}/check?" + urlencode({"path": f"/{vm}/", "late": 1})
+        batch = "/batch?" + urlencode({"n": 1100, "path": question})
+        return reply_to(c, vm, "batch/1", path=batch, timeout=180)
+
+    with ThreadPoolExecutor() as pool:
+        batches = [pool.submit(fan_out, *vms), pool.submit(fan_out, *vms[::-1])]
+        for vm in vms:  # Both outlets are full before either VM calls back.
+            c.wait_for_vm(vm, lambda state: state["open_calls"] >= 1024)
+        for batch in batches:
+            assert (reply := batch.result()) and reply.body.endswith(b"\n1100")
+
+
+@pytest.mark.parametrize("hops, body, query, memory, why", [
+    (6, 1, "?mib=20", 64, b"has no memory for it"),
+    (40, 2**20, "", 512, b"too many of the VM's calls are open")], ids=["memory", "calls"])
+def test_a_chain_that_can_never_fit_is_refused_and_its_vms_go_on(
+        c, courier, hops, body, query, memory, why):  # noqa: F811
+    ring = Ring(c, courier, 2, "--memory", memory, "--concurrency", 1)
+    answer = ring.ask(0, hops, bytes(body), query)
+    assert answer.status == 503 and why in answer.body, answer.body
+    for first, vm in enumerate(ring.vms):
+        ring.send(first, 2, bytes(body), query)
+        assert c.vm(vm)["calls_in_doubt"] == 0
+
+
+def test_calls_that_get_in_while_their_caller_is_slow_do_not_end_a_service(c, clerk):  # noqa: F811
+    """Each asks its caller a question, and then takes 11 MiB. The store has memory for five, as it should."""
+    front, store = Ring(c, clerk, 2, "--memory", 72, "--concurrency", 2).vms
+    c.keel("vm", "set", front, concurrency=64)
+    report = f"/{store}/report?" + urlencode({"path": f"/{front}/gate", "size": 11 << 20})
+    with ThreadPoolExecutor() as pool:
+        batch = pool.submit(reply_to, c, front, "batch/1", timeout=90,
+                            path="/batch?" + urlencode({"n": 8, "path": report}))
+        c.wait_for_vm(store, lambda vm: vm["open_calls"] == 8)
+        assert reply_to(c, front, "opener/1", path="/open").status == 200
+        reply = batch.result()
+    assert c.vm(store)["state"] == "running"
+    assert reply and reply.body.endswith(b"\n8")

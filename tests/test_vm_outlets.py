@@ -175,7 +175,8 @@ def test_a_call_waits_for_a_stopped_callee_and_is_in_doubt_if_it_crashes_the_pro
 
 
 @pytest.mark.parametrize("remedy", ["start", "delete", "forget"])
-def test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it(c, pair, remedy):
+@pytest.mark.parametrize("unanswered", [0, 1])
+def test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it(c, pair, remedy, unanswered):
     caller, callee = pair.caller.name, pair.callee.name
 
     def kept_after_a_flood():
@@ -187,16 +188,22 @@ def test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it(c, pa
 
     for number in range(24):
         pair.call_and_leave("large", f"&size={MIB}&n={number}")
-    pair.call_and_leave("open")
-    wait_for(lambda: pair.runs() == {"large": 24, "open": 1}, "the calls to arrive")
+    runs = {"large": 24}
+    if unanswered:
+        pair.call_and_leave("open")
+        runs["open"] = 1
+    wait_for(lambda: pair.runs() == runs, "the calls to arrive")
     [client] = {each["client"] for each in c.keel("vm", "requests", callee)["requests"]}
     c.keel("vm", "stop", caller)
     pair.callee.ask(path="/release?tag=large")
-    assert "to fetch" not in c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 1)["reason"]
+    reason = c.wait_for_vm(callee, lambda vm: vm["open_requests"] == unanswered)["reason"]
+    overdue = "1 of its requests have had no answer for over 15 s; see `keel vm requests`"
+    assert reason == "" or (unanswered and reason == overdue)
     # The caller's host goes on committing responses while it has room. The callee must keep the rest.
-    assert kept_after_a_flood() >= c.vm(caller)["open_calls"] - 1 > 16
+    assert kept_after_a_flood() >= c.vm(caller)["open_calls"] - unanswered > 16
     if remedy == "forget":
-        assert c.keel("vm", "abandon", callee, "--client", client)["abandoned"] == 1
+        if unanswered:
+            assert c.keel("vm", "abandon", callee, "--client", client)["abandoned"] == 1
         c.keel("vm", "forget", callee, client)
     else:
         c.keel("vm", remedy, caller, *["--accept-loss"] * (remedy == "delete"))
@@ -207,7 +214,7 @@ def test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it(c, pa
     c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 0)
     latest = 0 if remedy == "forget" else 4
     wait_for(lambda: kept_after_a_flood() <= latest, "the responses to be released", 60)
-    assert (pair.runs()["large"], pair.runs()["open"]) == (24, 1)
+    assert runs.items() <= pair.runs().items()
 
 
 def test_a_copy_of_the_callee_is_held_and_gets_none_of_its_originals_calls(c, pair, tmp_path):

@@ -15,7 +15,6 @@ from threading import Thread
 import pytest
 
 from harness import BUILD, wait_for
-from open_bugs import open_bug
 from test_clients import issue, put
 from test_languages import GO, SOURCES, output
 from test_named_outlets import london  # noqa: F401
@@ -395,7 +394,6 @@ def test_requests_for_a_dead_outlet_do_not_use_up_the_memory(
             assert all(json.loads(body_of(future))["status"] == 200 for future in waiting)
 
 
-@open_bug("a-dead-outlet-holds-up-payments-to-another, once those for the dead one fill the memory")
 def test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds(
         cluster, london, program, crowd_of):  # noqa: F811
     with ExitStack() as outage:

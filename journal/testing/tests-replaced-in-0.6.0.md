@@ -39,8 +39,7 @@ Testers (models) read these too. Those that they found weaker were made strict a
 
 | Test | What it lost | Why |
 |---|---|---|
-| `test_calls_go_round_a_ring_whose_places_are_all_held` | One of its workloads has 5 requests for each VM, where its first version had 10 | It passed, but took 35 s: [loans are slow](../bugs/guests/loans-of-places-grow-slow.md) |
-| `test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it` | It allows other reasons than a wait, and one reply fewer than the open calls | It now floods the callee first |
+| `test_a_callee_keeps_a_stopped_callers_responses_and_never_waits_for_it` | It also runs with one call left unanswered, and allows only the reason that this one is overdue | It now floods the callee first |
 | tests/test_pending_output.py | The call back to a closed port is expected to fail again, and no longer checks the owed list. One scenario of a slow callee replaced another | Its fix lost a payment, and was undone |
 | The start on a full volume | It runs on real XFS, and is skipped where no loop device can be mounted | The fake disk has no XFS |
 

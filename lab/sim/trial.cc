@@ -18,6 +18,7 @@ constexpr Duration kRecoveryLimit = 40s;
 constexpr uint64_t kAilingEvery = 8;
 constexpr uint64_t kKeyedEvery = 3;
 constexpr uint64_t kCallingEvery = 7;
+constexpr uint64_t kCyclesEvery = 19;
 constexpr Duration kAilsFor = 10s;
 
 // Each of these takes its victim's guests away, if it lasts.
@@ -542,7 +543,11 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(uint64_t seed, Tracer tracer) {
-  return Trial(seed, Random(~seed), false, std::move(tracer)).run();
+  Verdict first = Trial(seed, Random(~seed), false, tracer).run();
+  if (!first.failure.empty() || seed % kCyclesEvery != 0) return first;
+  Verdict second = run_trial_with_cycles(seed, std::move(tracer));
+  second.counters.add(first.counters);
+  return second;
 }
 
 Verdict run_trial_with_sites(uint64_t seed, Tracer tracer) {

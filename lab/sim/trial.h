@@ -15,5 +15,8 @@ Verdict run_trial(uint64_t seed, Tracer tracer = nullptr);
 Verdict run_trial_with_sites(uint64_t seed, Tracer tracer = nullptr);
 // One VM with backups, through wrong clocks, a failing store and a forced recovery too.
 Verdict run_trial_with_backups(uint64_t seed, Tracer tracer = nullptr);
+// Services that call each other in a ring, with large responses and dead gateways. `run_trial` goes on to
+// this for some of its seeds.
+Verdict run_trial_with_cycles(uint64_t seed, Tracer tracer = nullptr);
 
 }  // namespace keel::sim

@@ -1,6 +1,7 @@
 // A request to /OUTLET/REST becomes a call of /REST at that outlet, with the same body. One to / is answered
 // at once. With ?lock, the request first takes the service's one lock. With ?pass, so does the next in the chain.
-// With ?pause, each in the chain first waits for two seconds.
+// With ?pause, each in the chain first waits for two seconds. With ?mib=N, each holds so much memory.
+// With ?last, only the last takes the lock.
 package main
 
 import (
@@ -9,7 +10,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -28,7 +31,15 @@ func carry(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("pause") {
 		time.Sleep(2 * time.Second)
 	}
-	if r.URL.Query().Has("lock") {
+	if r.URL.Query().Has("mib") {
+		size := must(strconv.Atoi(r.URL.Query().Get("mib"))) << 20
+		sheet := must(syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
+		defer syscall.Munmap(sheet)
+		for i := 0; i < size; i += 4096 {
+			sheet[i] = 1
+		}
+	}
+	if r.URL.Query().Has("lock") || r.URL.Query().Has("last") && r.URL.Path == "/" {
 		books.Lock()
 		defer books.Unlock()
 	}
@@ -39,8 +50,8 @@ func carry(w http.ResponseWriter, r *http.Request) {
 	next := os.Getenv("KEEL_OUTLET_URL") + r.URL.Path
 	if r.URL.Query().Has("pass") {
 		next += "?lock"
-	} else if r.URL.Query().Has("pause") {
-		next += "?pause"
+	} else if r.URL.RawQuery != "" && !r.URL.Query().Has("lock") {
+		next += "?" + r.URL.RawQuery
 	}
 	response := must(http.Post(next, "text/plain", bytes.NewReader(body)))
 	defer response.Body.Close()

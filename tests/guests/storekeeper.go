@@ -1,7 +1,9 @@
 // /batch?n=&size=&path=  makes n calls side by side, waits for all their heads, then reads the bodies.
 // /check?path=           asks another VM before (or with `first`, after) it reads its own body.
+//                        With `late`, the first such request and all behind it wait for three seconds.
 // /report?path=&size=    makes a call, takes `size` bytes of memory, and holds it over a second call.
 // /slow                  answers after a second.
+// /gate                  answers once /open has been asked.
 package main
 
 import (
@@ -11,11 +13,14 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 )
 
 var zeros = make([]byte, 1<<20)
+var delay sync.Once
+var gate = make(chan bool)
 
 func post(path string, size int, key string) *http.Response {
 	request, _ := http.NewRequest("POST", os.Getenv("KEEL_OUTLET_URL")+path, bytes.NewReader(zeros[:size]))
@@ -57,6 +62,10 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, total)
 	case "/slow":
 		time.Sleep(time.Second)
+	case "/gate":
+		<-gate
+	case "/open":
+		close(gate)
 	case "/report":
 		finish(post(query.Get("path"), 1, name))
 		sheet, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
@@ -70,6 +79,9 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		syscall.Munmap(sheet)
 		fmt.Fprint(w, "y")
 	case "/check":
+		if query.Has("late") {
+			delay.Do(func() { time.Sleep(3 * time.Second) })
+		}
 		if query.Has("first") {
 			io.Copy(io.Discard, r.Body)
 		}

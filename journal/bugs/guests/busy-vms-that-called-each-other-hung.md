@@ -6,22 +6,22 @@
 
 **Cause.** Each one's places were all held by requests that waited for the other. With large bodies, the guard on memory and a full inbox did the same.
 
-**Fix.** A call from a VM to which this one's open calls lead gets in above the concurrency, one for each such call.
+**Fix.** Work that waits for another VM lends what it holds to the call that it waits for (`holder/loans.h`).
 
-- Holders ask each other where their calls go, so a cycle may be of any length. To lend to every calling VM would have lifted the concurrency of a service in the middle of a plain chain.
-- The latest call goes first, since it is the likeliest to be the end of a chain.
-- Loans go one at a time, and each needs as much free memory as the open requests can have taken on average.
-- Several requests may wait for one call, as behind a lock. So one more gets in after 2 s in which a call waits and nothing is lent, the next after 3 s, and so on.
-- [A later fix](loans-ended-a-service.md) bounds the other loans.
-- A full inbox still takes one call from each VM that has none waiting there.
+- Holders tell each other when each open request was taken and each call made. That shows which call descends from which, in a ring of any length.
+  To lend to every calling VM would have lifted the concurrency of a service in the middle of a plain chain.
+- Loans of places go one at a time, to the deepest call first. Each needs as much free memory as the open requests can have taken on average.
+- A full inbox still takes the calls of VMs to which this one's calls lead.
+- At the limit of open calls, the kernel lists the writes that it holds, and the holder lends room to those that the ring waits for. A third of the share goes to any of them,
+  and the rest only to the ring's deepest. A fixed reserve would not do, since the second step of many chains would fill it.
+- If no memory or room is left, and nothing in the ring is at work for 5 s, one call gets 503 `not-sent`. No finite room fits every chain, so the other choices were to wait for ever or to crash.
 
-A VM cannot call itself through an outlet, so that needs nothing.
+The first fix followed whole VMs and [rested on a timer](loans-of-places-grow-slow.md).
 
-**Cost.** A service in a cycle can get more requests than its concurrency. A cycle of three or more reads the lease store twice a second for each VM, while calls wait.
+**Cost.** A service in a ring can get more requests than its concurrency. While calls wait in its inbox, its holder asks each VM that its own calls lead to, up to 25 times a second.
+While an outlet to a VM is half full and other VMs call in, it makes ten more checkpoints a second. Many long chains with bodies near 1 MiB go slowly, and a few can get the 503.
 
-**What is left.** A cycle still waits if a service really has no memory for one more request. `keel status` then says so.
+**What is left.** A ring with no memory or room left still waits if one of its requests waits for a lock. From outside that is a slow request, which may yet end and free the rest,
+so a refusal could fail ordinary work. Loans of room need level 8, and a program that 0.6.0 has started.
 
-It also waits if handlers call back, and both VMs are at their limit of open calls, which is 8 MiB or 1,024 shared among the outlets. That is open, and no fix has been built. Room that is kept for calls back
-would not do, since the kernel cannot tell which request a call is for. Refusing a call that has waited would fail calls to a VM that is only stopped, unless the holders first prove the ring closed.
-
-**Tests.** `tests/test_call_cycles.py`, `PlacesTest`, and the simulator's `CallCycle` and `CallCycleStorm`. `test_a_call_back_passes_calls_that_fill_its_outlet` is expected to fail.
+**Tests.** `tests/test_call_cycles.py`, `PlacesTest`, `WaitGraphTest`, the simulator's `CallCycle` and `CallCycleStorm`, and every 19th of its seeds.

@@ -6,10 +6,13 @@
 
 **Cause.** Each request that got a loan made a call, and so earned the next loan. None had taken its memory yet.
 
-**Fix.** Only a call that was made before a request arrived lends to it. Such loans are at most the concurrency, or 3. Each further one takes a longer standstill.
+**Fix.** The first fix slowed the loans down, so a caller that was slow enough still ended the service. To stop them would hang a caller whose handlers wait for a lock
+that one of those requests would free. So loans go on, but a borrower that calls in its turn gives up its place. While more requests are open than the manual asks memory for,
+it gets its answer only as places and memory allow. Such loans must also leave half of the memory free, or one request's share if the ring is shown to need them.
 
-**Cost.** A deep chain through services with one place each can wait some seconds.
+**Cost.** In a crowded service an answer can wait at the host, as if the callee were slower.
 
-**What is left.** If the caller takes minutes to answer, requests still trickle in, and may later need more than the memory. That looks just like a caller whose handlers wait for a lock, which one of those requests would free.
+**What is left.** While a ring stands still, calls that it may be waiting for get in at one every 5 s. Handlers that sleep for far longer than that, and only then take much memory, can still use it up.
+This is from reading the code. Such a handler cannot be told from one that waits for a lock.
 
-**Test.** `test_a_service_that_asks_its_caller_keeps_within_its_memory`.
+**Tests.** `test_a_service_that_asks_its_caller_keeps_within_its_memory` and `test_calls_that_get_in_while_their_caller_is_slow_do_not_end_a_service`.

@@ -6,17 +6,14 @@ Found by the tester `clients`, a model. Case: `a-dead-outlet-holds-up-payments-t
 
 **Cause.** While any swap was open, a second with no reply let in just one more request.
 
-**Fix.** The window doubles instead while one of the program's outlets has no open swap, and the silent requests stop counting towards its bound.
+**Fix.** Requests that wait for a dead outlet [give up their places](../guests/sleeping-handlers-ended-a-service.md) while memory lasts. The memory that this spares then goes only to
+a request that lacks some word which all the stuck ones have, in its path, its headers or the start of its body (`program/overtaking.h`). If that gets stuck too, the word no longer counts.
 
-**What is left.** The holder cannot know a request's outlet before the program has it. So the healthy bank's payments pause for a second each time that the window
-fills, and stop once the dead bank's have filled the memory.
+To refuse new swaps at a dead outlet would free their requests. But it would fail payments that now succeed once the bank is back, and could leave a transfer with its debit alone.
 
-[A later change](../guests/sleeping-handlers-ended-a-service.md) replaced the doubling, and ended the pauses. The rest has no fix in admission. The healthy bank's request looks just like those
-ahead of it, and a request that the program has accepted cannot be taken back. So any room that is kept for it can go to one more for the dead bank.
-A path of its own lets it pass. `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds` shows this, and is expected to fail.
+**Cost.** While an outlet is dead, requests of one certificate can start out of order, and the holder hashes the first 2 KiB of each.
 
-Two more ways were weighed, and not built. To keep some memory for the latest requests only puts the end off, since any of them may be for the dead bank.
-To refuse new swaps at a dead outlet would free their requests. But it would fail payments that now succeed once the bank is back, as `test_requests_for_a_dead_outlet_do_not_use_up_the_memory` requires,
-and could leave a transfer with its debit alone.
+**What is left.** If the program looks each payment's bank up in its own tables, no word marks the requests for the dead one. Then nothing outside the program can tell them
+apart, and one that it has accepted cannot be taken back, so any room can go to the dead bank. Requests for it also still count towards the inbox's limit of 2,048.
 
-**Test.** `HeadroomTest.RequestsAtOneOutletDoNotHoldUpThoseForAnother`.
+**Tests.** `test_a_dead_outlet_does_not_take_all_the_places` and `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds`.

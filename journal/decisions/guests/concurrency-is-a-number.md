@@ -30,7 +30,7 @@ survived handlers of 3 and 4 MiB. No guard can give both. With 16 places, the Go
 Those of 1 MiB pass. So such a service now has to declare its number, and the changelog says so. The crash loses no swap, since what a program owes at its end is kept.
 `test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap` has that crash, with the default number.
 
-Payments for a dead outlet still hold up others once they fill the memory. `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds` shows it.
+Payments for a dead outlet still hold up others once they fill the memory, if [nothing in the requests tells them apart](../../bugs/swaps/dead-outlet-held-up-another.md).
 
 ## Replaced tests
 

@@ -1,44 +1,49 @@
 #include "protocol/calls/call_cycles.h"
 
-#include <set>
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
 
-constexpr Duration kAskEvery = 500ms;  // Each question reads the lease store.
+// A host of 0.5.0 takes the question for one about this client's numbers.
+constexpr std::string_view kClient = "vm:waits";
+constexpr Duration kPauseForEachItem = 100us;  // So that long answers take little of a link.
 
 }  // namespace
 
-CallCycles::Counts CallCycles::follow(const Counts& calls) const {
-  Counts reached;
-  for (const auto& [callee, count] : calls) {
-    std::set<std::string> seen{self_};
-    for (std::vector<std::string> next{callee}; !next.empty();) {
-      const std::string vm = std::move(next.back());
-      next.pop_back();
-      if (!seen.insert(vm).second) continue;
-      reached[vm] += count;
-      if (const auto known = known_.find(vm); known != known_.end())
-        std::ranges::copy(known->second.callees, std::back_inserter(next));
-    }
-  }
-  return reached;
+bool asks_for_waits(const Submission& submission) {
+  return submission.is_question && submission.client == kClient && senders::is_vm(submission.owner);
 }
 
-void CallCycles::refresh(const Counts& calls) {
-  const Counts reached = follow(calls);
-  std::erase_if(known_, [&](const auto& each) {
-    return each.second.ask_at && *each.second.ask_at <= context_.now() && !reached.contains(each.first);
-  });
-  for (const auto& each : reached) {
-    std::optional<Time>& ask_at = known_[each.first].ask_at;
-    if (!ask_at || context_.now() < *ask_at) continue;
-    ask_at.reset();
-    context_.ask_about(each.first, life_.guard([this, vm = each.first](std::optional<VmStatus> status) {
-      known_[vm] = {status ? std::move(status->callees) : std::vector<std::string>(),
-                    context_.now() + kAskEvery};
-    }));
+void CallCycles::refresh(const Waits& own) {
+  std::set<std::string> reached;
+  for (std::vector<const Waits*> next{&own}; !next.empty();) {
+    const Waits& waits = *next.back();
+    next.pop_back();
+    for (const Waits::Item& call : waits.calls) {
+      if (call.vm != self_ && reached.insert(call.vm).second) next.push_back(&others_[call.vm]);
+    }
   }
+  const auto is_gone = [&](const auto& each) { return !reached.contains(each.first); };
+  std::erase_if(others_, is_gone);
+  std::erase_if(questions_, is_gone);
+  for (const std::string& vm : reached) ask(vm);
+}
+
+void CallCycles::ask(const std::string& vm) {
+  Question& question = questions_[vm];
+  if (!question.due || context_.now() < *question.due) return;
+  question.due.reset();
+  context_.submit({.vm = vm,
+                   .client = std::string(kClient),
+                   .owner = std::string(senders::kVm) + self_,
+                   .is_question = true},
+                  question.life.guard([this, vm, &question](Result<std::string> answer) {
+                    const Waits& waits = others_[vm] = decode_waits(std::move(answer).value_or(""));
+                    question.due = context_.now() + timing::kTick +
+                                   kPauseForEachItem * static_cast<int64_t>(waits.size());
+                  }),
+                  nullptr);
 }
 
 }  // namespace keel

@@ -1,35 +1,36 @@
-// Which of a VM's open calls may be waiting for a given caller. Nothing shows which request a program makes a
-// call for, so this follows whole VMs: each one's holder says at which others it has calls open.
-//
-// The answer only decides whether a request gets a place early (program/places.h), so it may be a little old.
+// Asks the holders of the VMs to which one VM's calls lead what their programs are waiting for
+// (wait_graph.h).
 #pragma once
 
 #include "base/lifetime.h"
+#include "protocol/calls/wait_graph.h"
 #include "protocol/context.h"
 
 namespace keel {
 
+bool asks_for_waits(const Submission& submission);
+
 class CallCycles {
  public:
-  using Counts = std::map<std::string, size_t>;
-
   CallCycles(Context& context, std::string self) : context_(context), self_(std::move(self)) {}
 
-  // From the VM's open calls by callee, gives for each VM how many of them lead there.
-  Counts follow(const Counts& calls) const;
   // Asks those VMs again as their answers grow old, and forgets the others.
-  void refresh(const Counts& calls);
+  void refresh(const Waits& own);
+  // It has each of them. One that has not answered waits for nothing.
+  const std::map<std::string, Waits>& others() const { return others_; }
 
  private:
-  struct Known {
-    std::vector<std::string> callees;
-    std::optional<Time> ask_at = kLongAgo;  // Nothing while a question is under way.
+  struct Question {
+    std::optional<Time> due = kLongAgo;  // Nothing while it is under way.
+    Lifetime life;
   };
+
+  void ask(const std::string& vm);
 
   Context& context_;
   const std::string self_;
-  std::map<std::string, Known> known_;
-  Lifetime life_;
+  std::map<std::string, Waits> others_;
+  std::map<std::string, Question> questions_;
 };
 
 }  // namespace keel

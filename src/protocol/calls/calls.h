@@ -23,6 +23,7 @@
 #include "protocol/calls/call_text.h"
 #include "protocol/calls/long_polls.h"
 #include "protocol/calls/vm_calls.h"
+#include "protocol/calls/wait_graph.h"
 #include "protocol/devices/debts.h"
 
 namespace keel {
@@ -42,6 +43,7 @@ class Calls {
     std::function<void(CallAnswer)> deliver;
     std::function<void()> cut;
     std::function<void(EventKind, const std::string&)> note;
+    std::function<bool()> is_crowded;  // Then other VMs' answers wait for `give_answer`.
   };
 
   // `record` follows the holder's.
@@ -77,8 +79,15 @@ class Calls {
   bool on(const CallReport& report);
 
   // calls_to_vms.cc
-  // How many calls the program awaits, by callee.
-  std::map<std::string, size_t> awaited_at_vms(Time made_by = Time::max()) const;
+  std::vector<Waits::Item> awaited_at_vms() const;  // With those whose answers are withheld.
+  // Such a call is as if its answer were still on the way. Each is given by its number above.
+  std::vector<uint64_t> withheld() const;
+  bool withholds_any() const { return !withheld_.empty(); }
+  void give_answer(uint64_t number);
+  std::string callee_at(size_t outlet) const;  // Empty if that leads to no VM.
+  bool may_fill_an_outlet() const;             // That leads to a VM.
+  bool has_room_at(const std::string& callee) const;
+  Time last_end_at(const std::string& callee) const;
   // Those whose replies a callee may drop, once all that is recorded by now has been committed.
   std::vector<uint64_t> ended_among(std::vector<uint64_t> numbers) const;
 
@@ -218,6 +227,7 @@ class Calls {
 
   // calls_to_vms.cc
   bool bind(Call& call) const;  // False if this host must first ask which VM has the callee's name.
+  uint64_t number_at_callee(CallId id) const { return inbox_number(open_.at(id).sent_as.value_or(id)); }
   void step_to_vm(Call call);
   void note_callee(const std::string& outlet, VmId callee);
   void commit_binding(Call call);
@@ -260,6 +270,7 @@ class Calls {
   size_t uncommitted_uncut_ = 0;
   std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
   CallLanes lanes_;
+  std::map<uint64_t, std::pair<CallId, Attempt>> withheld_;
   LongPolls polls_;
   uint64_t requests_with_effect_ = 0;
   std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;

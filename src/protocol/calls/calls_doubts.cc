@@ -117,7 +117,6 @@ std::string Calls::trouble() const {
 
 void Calls::describe(VmStatus& status) const {
   status.open_calls = open_.size();
-  for (const auto& [callee, count] : awaited_at_vms()) status.callees.push_back(callee);
   status.calls_in_doubt = book_.in_doubt();
   status.held_for_calls = holds_program() && !journal_.state().origin;  // A copy is held as such.
 }

@@ -87,6 +87,7 @@ void Calls::close(CallId id) {
   const auto closed = open_.extract(id);
   if (!closed) return;
   due_.erase({closed.mapped().due, id});
+  withheld_.erase(inbox_number(closed.mapped().sent_as.value_or(id)));
   if (closed.mapped().flight) closed.mapped().flight->on_end = nullptr;
   const Call& call = *book_.find(id);
   Route& route = routes_[call.outlet];

@@ -3,9 +3,11 @@
 // Only one VM's inbox can know a repeat. So a call is bound to its callee's id in the checkpoint that names
 // its sender, and passes to a later VM of that name only if no attempt can have arrived.
 #include <boost/algorithm/string/predicate.hpp>
+#include <ranges>
 
 #include "protocol/calls/calls.h"
 #include "protocol/calls/service_reply.h"
+#include "protocol/ports/held_writes.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
 
@@ -82,12 +84,16 @@ void Calls::submit(const Call& call) {
   const CallId id = call.id;
   const Result<CallRequest> request = parse_call(book_.request(id));
   if (!request) return doubt(call, "its request is damaged");  // Only an import can bring that.
-  Submission submission =
-      submission_for(record_, call, inbox_number(open_.at(id).sent_as.value_or(id)), *request);
+  Submission submission = submission_for(record_, call, number_at_callee(id), *request);
   // A read's reply need not be kept, so a caller that is away holds no room with those.
   if (call.has_effect) submission.awaits = lanes_.next_list({call.callee, call.lane}, record_.generation);
   ask_callee(id, std::move(submission),
              [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
+               if (reply == kNoMemoryInRing) {
+                 return end_with(
+                     *book_.find(id), CallError::not_sent,
+                     "has no memory for it, and all its requests are waiting for calls that lead back there");
+               }
                reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
                      : on_refusal(*book_.find(id), reply.error());
              });
@@ -96,11 +102,15 @@ void Calls::submit(const Call& call) {
 void Calls::on_reply(const Call& call, ServiceReply reply) {
   note_callee(call.outlet, call.callee_id);
   switch (reply.kind) {
-    case ServiceReply::Kind::response:
+    case ServiceReply::Kind::response: {
       if (reply.status / 100 == 3) lead_back(reply.head, call);
-      return on_attempt(call.id, {.delivery = Delivery::answered,
-                                  .status = static_cast<uint32_t>(reply.status),
-                                  .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)});
+      Attempt answer{.delivery = Delivery::answered,
+                     .status = static_cast<uint32_t>(reply.status),
+                     .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)};
+      if (call.callers.empty() || !hooks_.is_crowded()) return on_attempt(call.id, std::move(answer));
+      withheld_[number_at_callee(call.id)] = {call.id, std::move(answer)};
+      return;
+    }
     case ServiceReply::Kind::not_run:
       return end_with(call, CallError::not_sent, "needs a restart before it can take calls");
     case ServiceReply::Kind::too_large:
@@ -168,15 +178,58 @@ void Calls::end_with(const Call& call, CallError error, std::string_view what_ca
   end_unsent(std::move(unsent), error, why);
 }
 
-std::map<std::string, size_t> Calls::awaited_at_vms(Time made_by) const {
-  std::map<std::string, size_t> counts;
+std::vector<Waits::Item> Calls::awaited_at_vms() const {
+  std::vector<Waits::Item> awaited;
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);
-    if (open.since <= made_by && call.is_to_vm() && !call.callers.empty() &&
-        open.state != Open::State::answered)
-      ++counts[call.callee];
+    if (call.is_to_vm() && !call.callers.empty() && open.state != Open::State::answered)
+      awaited.push_back({call.callee, number_at_callee(id), open.since});
   }
-  return counts;
+  return awaited;
+}
+
+std::vector<uint64_t> Calls::withheld() const {
+  const auto numbers = std::views::keys(withheld_);
+  return {numbers.begin(), numbers.end()};
+}
+
+void Calls::give_answer(uint64_t number) {
+  if (auto answer = withheld_.extract(number); answer && !handed_over_)
+    on_attempt(answer.mapped().first, std::move(answer.mapped().second));
+}
+
+std::string Calls::callee_at(size_t outlet) const {
+  const OutletNames& outlets = journal_.state().outlets;
+  return outlet < outlets.size() ? context_.ports.outlets.callee_of(outlets[outlet]) : "";
+}
+
+// The kernel counts a little differently, so this errs towards yes.
+bool Calls::may_fill_an_outlet() const {
+  const size_t shares = 2 * journal_.state().outlets.size();
+  size_t bytes = 0;
+  for (const auto& [id, open] : open_) {
+    const Call& call = *book_.find(id);
+    if (call.is_to_vm()) bytes += call.callers.size() * book_.request(id).size();
+  }
+  return bytes > 0 &&
+         (shares * bytes >= limits::kOpenCallBytes || shares * book_.callers() >= limits::kOpenSwaps);
+}
+
+bool Calls::has_room_at(const std::string& callee) const {
+  const OutletNames& outlets = journal_.state().outlets;
+  return book_.callers() < held_writes::kMostCalls &&
+         std::ranges::all_of(outlets, [&](const std::string& outlet) {
+           return context_.ports.outlets.callee_of(outlet) != callee ||
+                  book_.has_room(outlet, outlets.size());
+         });
+}
+
+Time Calls::last_end_at(const std::string& callee) const {
+  Time last = kLongAgo;
+  for (const auto& [outlet, route] : routes_) {
+    if (context_.ports.outlets.callee_of(outlet) == callee) last = std::max(last, route.ended_at);
+  }
+  return last;
 }
 
 // A deposed holder knows nothing of its successor's calls.

@@ -16,8 +16,9 @@ namespace {
 
 // A client that gave up leaves its waiter behind, so the oldest make way.
 constexpr size_t kWaitersPerRequest = 16;
-constexpr int kTicketBits = 40;  // For each generation.
-constexpr size_t kReserve = 8;   // The last eighth of a shared inbox is for owners that have less of it.
+constexpr int kTicketBits = 40;       // For each generation.
+constexpr size_t kReserve = 8;        // The last eighth of a shared inbox is for owners that have less of it.
+constexpr size_t kMostExpected = 16;  // Times its limits, with the calls that its guest may be waiting for.
 constexpr size_t kClientsPerPage = 1000;
 
 // Each owner's use of the common name has its own entry in the table. No name can contain this.
@@ -32,6 +33,11 @@ std::string entry_of(const Submission& submission) {
 }
 
 std::string name_in(const std::string& entry) { return entry.substr(0, entry.find(kBeforeOwner)); }
+
+bool has_vm_among(const auto& by_owner) {
+  const auto first = by_owner.lower_bound(std::string(senders::kVm));
+  return first != by_owner.end() && first->first.starts_with(senders::kVm);
+}
 
 tl::unexpected<Error> reused(const RequestKey& key) {
   return fail(Errc::conflict, reason::kNumberUsed, "client {} has used number {} for another request",
@@ -393,13 +399,31 @@ std::optional<GuestRequest> Inbox::give_from_vm(const std::function<bool(const D
   return std::nullopt;
 }
 
-std::vector<const GuestRequest*> Inbox::latest_from_vms() const {
-  std::vector<const GuestRequest*> latest;
+std::vector<const GuestRequest*> Inbox::waiting_requests(std::string_view owners) const {
+  std::vector<const GuestRequest*> requests;
   for (const auto& [owner, line] : waiting_) {
-    if (senders::is_vm(owner)) latest.push_back(&line.rbegin()->second);
+    if (!owner.starts_with(owners)) continue;
+    for (const auto& [ticket, request] : line) requests.push_back(&request);
   }
-  std::ranges::sort(latest, std::greater(), &GuestRequest::ticket);
-  return latest;
+  return requests;
+}
+
+bool Inbox::has_waiting_calls() const { return has_vm_among(waiting_); }
+
+bool Inbox::has_calls() const { return has_vm_among(loads_); }
+
+void Inbox::turn_away(uint64_t ticket, std::string reply) {
+  take(ticket);
+  replied(ticket, std::move(reply));
+}
+
+std::vector<Inbox::TakenRequest> Inbox::taken_requests() const {
+  std::vector<TakenRequest> requests;
+  for (const auto& [ticket, taken] : journal_.state().open) {
+    const Open& open = open_.at(taken.key);
+    requests.push_back({ticket, taken.key.number, open.owner, open.taken_at});
+  }
+  return requests;
 }
 
 std::optional<Demand> Inbox::next_demand() const {
@@ -469,6 +493,7 @@ Result<> Inbox::check_room(const Submission& submission) const {
   const Load own = found == loads_.end() ? Load{} : found->second;
   const auto fits = [&](size_t all, size_t Load::*part, size_t more, size_t limit) {
     // All that fills the inbox may be waiting for this call.
+    if (expected_.contains(submission.owner) && own.*part < 2 * limit) return all < kMostExpected * limit;
     if (senders::is_vm(submission.owner) && own.queued_bytes == 0) return all + more < 2 * limit;
     const size_t reserve = limit / kReserve;
     if (own.*part + more > reserve) return all + more <= (shared_ ? limit - reserve : limit);
@@ -550,7 +575,11 @@ void Inbox::withdraw_unsuited() {
   }
 }
 
-void Inbox::taken(const GuestRequest& request) { take(request.ticket); }
+void Inbox::taken(const GuestRequest& request, Time now) {
+  if (const auto key = queued_.find(request.ticket); key != queued_.end())
+    open_.at(key->second).taken_at = now;
+  take(request.ticket);
+}
 
 void Inbox::take(uint64_t ticket) {
   if (!queued_.contains(ticket)) return;  // An operator has ended it.

@@ -2,6 +2,8 @@
 // A client's name belongs to whoever sent the request that was first admitted under it.
 #pragma once
 
+#include <set>
+
 #include "protocol/devices/clients.h"
 #include "protocol/devices/waiting_clients.h"
 #include "protocol/wire/submission.h"
@@ -39,6 +41,13 @@ class Inbox {
 
   enum class Wait : uint8_t { nothing, pages, keys };  // The last is for an open idempotency key to close.
 
+  struct TakenRequest {
+    uint64_t ticket = 0;
+    uint64_t number = 0;
+    std::string_view owner;
+    Time since;  // It is kLongAgo if an earlier holder's guest took it.
+  };
+
   Inbox(Journal& journal, Generation generation, AfterCommit after_commit, const std::function<Time()>& now,
         std::function<uint64_t()> random, std::function<bool()> at_eighth_level);
   ~Inbox();
@@ -60,15 +69,22 @@ class Inbox {
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
   std::optional<GuestRequest> give_from_vm(const std::function<bool(const Demand&)>& fits);
-  // The latest waiting request of each calling VM, the latest of all first.
-  std::vector<const GuestRequest*> latest_from_vms() const;
+  // Of the owners whose names begin so. Each one's oldest comes first.
+  std::vector<const GuestRequest*> waiting_requests(std::string_view owners = "") const;
+  bool has_waiting_calls() const;  // Of other VMs.
+  bool has_calls() const;          // Waiting or not.
+  // The guest may be waiting for any call of these owners, so all that they can have open gets in.
+  void expect_calls_of(std::set<std::string> owners) { expected_ = std::move(owners); }
+  void turn_away(uint64_t ticket, std::string reply);  // Answers a waiting request in the guest's place.
   Demand demand_with(const GuestRequest& waiting) const;
   GuestRequest give_ahead(const GuestRequest& waiting) {
     return *stop_waiting(waiting.owner, waiting.ticket);
   }
   std::optional<Demand> next_demand() const;  // Nothing if no request is waiting.
   void imported();                            // An import has given the journal its whole state.
-  void taken(const GuestRequest& request);
+  void taken(const GuestRequest& request, Time now = kLongAgo);
+  std::vector<TakenRequest> taken_requests() const;  // By ticket.
+  bool has_ticket(uint64_t ticket) const { return queued_.contains(ticket) || is_open(ticket); }
   // Whether the present program can be given this body. One with a method or path needs an HTTP port.
   bool suits_program(std::string_view body) const;
   // Refuses the waiting requests that it cannot be given.
@@ -121,6 +137,7 @@ class Inbox {
     uint64_t ticket = 0;
     size_t size = 0;  // Of its body. See inbox_notes::body_size for one that an earlier holder admitted.
     Time since;
+    Time taken_at = kLongAgo;
   };
 
   struct Load {
@@ -178,6 +195,7 @@ class Inbox {
   size_t waiting_count_ = 0;
   std::map<std::string, Load> loads_;  // By owner.
   std::vector<RequestKey> ownerless_;  // Recalled, and perhaps still open.
+  std::set<std::string> expected_;
   Time now_;
   std::string last_owner_;
   std::string swept_tag_;

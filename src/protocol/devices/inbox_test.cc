@@ -35,6 +35,20 @@ TEST_P(InboxTest, RunsARequestOnceAndAnswersEveryTryOnlyAfterTheCommit) {
   EXPECT_TRUE(queue.empty());
 }
 
+// Each rebuild of the lease store adds very many generations.
+TEST_P(InboxTest, NoGenerationMakesATicketThatAKernelWouldTakeForAnError) {
+  for (const uint64_t generation : {(uint64_t{1} << 23) - 1, uint64_t{1} << 23, (uint64_t{1} << 24) - 1}) {
+    Inbox later(
+        journal, Generation{generation}, [](const auto&) {}, [] { return Time(); }, [] { return 1; },
+        [] { return true; });
+    const Submission submission{"vm", "client", generation, "pay", kEast};
+    while (later.wait_of(submission) != Inbox::Wait::nothing) image.supply(later.tables().pages());
+    const auto request = later.submit(
+        submission, [](const auto&) {}, "");
+    EXPECT_GT(static_cast<int64_t>(request.value().ticket), 0) << generation;
+  }
+}
+
 TEST_P(InboxTest, RefusesANumberReusedForAnotherBody) {
   send(1);
   const Slot while_queued = send(1, "other");

@@ -12,8 +12,10 @@
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/devices/recovered_memory.h"
+#include "protocol/holder/loans.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
+#include "protocol/program/overtaking.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/program/rollout_mark.h"
 #include "protocol/program/secrets.h"
@@ -82,9 +84,12 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
               .deliver = [this](CallAnswer answer) { offer(std::move(answer)); },
               .cut = [this] { cut({}); },
               .note = [this](EventKind kind,
-                             const std::string& detail) { local_.note(kind, generation(), detail); }})),
+                             const std::string& detail) { local_.note(kind, generation(), detail); },
+              .is_crowded =
+                  [this] { return serves_http() && places().is_crowded(journal_.state().open.size()); }})),
       pacer_(context, local, group) {
   inbox_.tables().keys().grow_to(local.meta().sizes);
+  start_admission();
   activity_.begin(group.generation());
   recall_open_requests(activity_, journal_.state());
   resume_restart();
@@ -127,6 +132,7 @@ void Primary::advance(bool handing_over) {
   settle_abandonments();
   drive_machine(handing_over);
   give_requests();
+  loans_->advance(machine_ != nullptr, !holds_requests() || needs_call_back());
   take_snapshots();
 }
 
@@ -213,6 +219,7 @@ void Primary::submit(Submission submission, Callback<std::string> done,
                      std::function<bool()> caller_has_left) {
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (asks_for_waits(submission)) return done(encode_waits(leased() ? loans_->waits() : Waits{}));
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
   if (is_copys_question(submission)) return answer_caller(submission, std::move(done));
   // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.

@@ -2,7 +2,6 @@
 // until that checkpoint is committed.
 #pragma once
 
-#include "protocol/calls/call_cycles.h"
 #include "protocol/calls/call_list.h"
 #include "protocol/devices/debts.h"
 #include "protocol/devices/inbox.h"
@@ -13,7 +12,6 @@
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/restart.h"
 #include "protocol/program/copy_verdict.h"
-#include "protocol/program/places.h"
 
 namespace keel {
 
@@ -23,6 +21,9 @@ struct ConsoleCursor;
 struct ConsoleEnd;
 struct ConsoleQuery;
 struct ConsoleText;
+class Loans;
+class Overtaking;
+struct Places;
 namespace work {
 enum class Precedent : uint8_t;
 }
@@ -208,7 +209,8 @@ class Primary {
   // primary_admission.cc
   Places places() const;
   uint64_t outputs_at_dead_outlets() const;
-  void lend_place();
+  void start_admission();
+  void overtake();
   void tick_admission();
   std::string why_requests_wait() const;  // Empty unless one has waited for a place or for memory.
 
@@ -253,9 +255,9 @@ class Primary {
   Streams streams_;
   std::unique_ptr<Calls> calls_;
   Lifetime questions_life_;  // Of those to calling VMs.
-  CallCycles cycles_{context_, local_.meta().name};
-  StuckRequests stuck_requests_;
-  Time lent_at_ = context_.now();
+  std::unique_ptr<Loans> loans_;
+  std::unique_ptr<Overtaking> overtaking_;
+  uint64_t used_at_rest_ = 0;  // As in Places.
   Pacer pacer_;
   std::deque<Held> held_;
   std::vector<std::function<void()>> awaiting_lease_;

@@ -1,15 +1,14 @@
 // When a primary gives its guest the requests that wait in the inbox.
 #include "protocol/calls/calls.h"
+#include "protocol/holder/loans.h"
 #include "protocol/holder/primary.h"
-#include "protocol/wire/senders.h"
+#include "protocol/program/overtaking.h"
 
 namespace keel {
 namespace {
 
 // A busy service fills its places for an instant all the time, which is no news for an operator.
 constexpr Duration kNotableWait = 1s;
-
-std::string caller_of(const GuestRequest& request) { return request.owner.substr(senders::kVm.size()); }
 
 }  // namespace
 
@@ -22,7 +21,8 @@ Places Primary::places() const {
   // A new holder gives requests before a tick has recorded the mark.
   places.guarded = is_guarded(state) || (context_.level() < kSeventhLevel && old_kernel_.value_or(false));
   for (const auto& [outlet, stream] : state.streams) places.open_swaps += stream.swaps.size();
-  places.at_dead_outlets = stuck_requests_.at_most(state);
+  places.at_dead_outlets = overtaking_->stuck_at_most(state);
+  places.used_at_rest = used_at_rest_;
   return places;
 }
 
@@ -41,37 +41,34 @@ uint64_t Primary::outputs_at_dead_outlets() const {
   return outputs;
 }
 
-// The latest call is the likeliest to be at the end of a chain, so that the fewest loans undo a knot.
-void Primary::lend_place() {
-  const std::vector<const GuestRequest*> waiting = inbox_.latest_from_vms();
-  if (waiting.empty() || inbox_.given_untaken() > 0) return;
-  const CallCycles::Counts calls = cycles_.follow(calls_->awaited_at_vms());
-  const Places now = places();
-  for (const GuestRequest* request : waiting) {
-    if (!calls.contains(caller_of(*request))) continue;
-    const auto older_than = [&](Duration age) {
-      return cycles_.follow(calls_->awaited_at_vms(context_.now() - age))[caller_of(*request)];
-    };
-    // A call back comes after its call. The inbox's clock is up to a tick behind.
-    const Demand demand = inbox_.demand_with(*request);
-    const size_t lenders = older_than(demand.waited - timing::kTick);
-    Duration standstill = std::chrono::floor<std::chrono::seconds>(context_.now() - lent_at_);
-    while (standstill >= 1s && older_than(standstill) == 0) standstill /= 2;
-    if (!now.lend(demand, lenders, standstill)) continue;
-    lent_at_ = context_.now();
-    return machine_->deliver(untaken_.emplace_back(inbox_.give_ahead(*request)));
-  }
+void Primary::start_admission() {
+  overtaking_ = std::make_unique<Overtaking>();
+  loans_ = std::make_unique<Loans>(
+      context_, local_.meta().name, inbox_, *calls_,
+      Loans::Hooks{
+          .places = [this] { return places(); },
+          .deliver = [this](GuestInput input) { machine_->deliver(untaken_.emplace_back(std::move(input))); },
+          .turned_away = [this](uint64_t ticket) { activity_.abandoned({ticket}); }});
+}
+
+void Primary::overtake() {
+  if (!machine_ || !serves_http() || holds_requests()) return;
+  for (GuestRequest& request : overtaking_->give(inbox_, places(), context_.now()))
+    machine_->deliver(untaken_.emplace_back(std::move(request)));
 }
 
 void Primary::tick_admission() {
-  const std::vector<const GuestRequest*> waiting = inbox_.latest_from_vms();
-  CallCycles::Counts calls;
-  if (machine_ && !waiting.empty()) calls = calls_->awaited_at_vms();
-  const auto is_callees = [&](const GuestRequest* request) { return calls.contains(caller_of(*request)); };
-  cycles_.refresh(std::ranges::all_of(waiting, is_callees) ? CallCycles::Counts{} : calls);
+  using enum Loans::Guest;
+  const bool tells = context_.level() >= kEighthLevel && !old_kernel_.value_or(true);
+  loans_->tick(!machine_ || !leased() || !serves_http() ? away : tells ? telling : running);
 
   const DeviceState& state = journal_.state();
-  stuck_requests_.note_outputs(outputs_at_dead_outlets(), state);
+  if (state.open.empty() && machine_ && machine_->vitals()) {
+    const Places now = places();
+    used_at_rest_ = now.memory_bytes - std::min(now.memory_bytes, now.free_bytes);
+  }
+  overtaking_->note_outputs(outputs_at_dead_outlets(), state, inbox_);
+  if (inbox_.has_waiting()) overtake();
   if (context_.leases.seal() && context_.level() < kSeventhLevel && old_kernel_.value_or(false) &&
       !handing_over_ && serves_http() && declared_concurrency(state) == 0 && !is_guarded(state))
     journal_.record(guard_event(true));

@@ -6,9 +6,12 @@
 #include "protocol/devices/console.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/runs.h"
+#include "protocol/holder/loans.h"
 #include "protocol/holder/primary.h"
 #include "protocol/limits.h"
+#include "protocol/ports/held_writes.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/program/overtaking.h"
 #include "protocol/program/secrets.h"
 
 namespace keel {
@@ -172,7 +175,6 @@ void Primary::give_requests() {
   }
   while (auto request = only_calls ? inbox_.give_from_vm(fits) : inbox_.give(fits))
     machine_->deliver(untaken_.emplace_back(std::move(*request)));
-  if (fits) lend_place();
 }
 
 void Primary::take_back_requests() {
@@ -252,11 +254,13 @@ void Primary::note_activity(const Epoch& epoch) {
 }
 
 void Primary::record_epoch(Epoch& epoch) {
+  const Time now = context_.now();
   for (uint32_t count = 0; count < epoch.inputs_taken; ++count, untaken_.pop_front()) {
     if (const auto* request = std::get_if<GuestRequest>(&untaken_.front())) {
-      inbox_.taken(*request);
+      inbox_.taken(*request, now);
+      overtaking_->note_taken(*request, now);
     } else if (const auto* answer = std::get_if<CallAnswer>(&untaken_.front())) {
-      calls_->taken(*answer);
+      answer->ticket == held_writes::kTicket ? loans_->note_taken(*answer) : calls_->taken(*answer);
     } else {
       streams_.taken(std::get<Outcome>(untaken_.front()));
     }
@@ -268,10 +272,11 @@ void Primary::record_epoch(Epoch& epoch) {
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
   for (GuestCall& call : epoch.calls) {
     call.asks = context_.level() >= kEighthLevel && !vitals_.old_kernel;
-    calls_->hear(std::move(call));
+    call.ticket == held_writes::kTicket ? loans_->note_held(call) : calls_->hear(std::move(call));
   }
   for (GuestReply& reply : epoch.replies) {
     secrets_.note_quoted(journal_, reply.body);
+    loans_->note_reply(reply.ticket);
     if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));
   }
   console().print(epoch.console, secrets_, epoch.exit.has_value());

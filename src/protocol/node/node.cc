@@ -10,6 +10,7 @@
 #include "protocol/node/parts.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/image_variables.h"
+#include "protocol/program/places.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

@@ -19,7 +19,6 @@ constexpr uint64_t kOwnersShare = 8;  // Each certificate is sure of an eighth o
 constexpr uint64_t kRequestBytes = 128 * KiB;
 constexpr uint64_t kBodyCopies = 16;  // A body is buffered, copied and parsed.
 constexpr uint64_t kFewestLoans = 3;
-constexpr Duration kStandstill = 1s;
 // As in 0.4.0.
 constexpr uint64_t kGuardedMemory = 8 * MiB;
 constexpr Duration kGuardedWait = 30s;
@@ -43,17 +42,6 @@ bool is_guarded(const DeviceState& state) { return state.extensions.contains({ex
 
 device::Extension guard_event(bool guarded) {
   return {extension::kGuarded, "", guarded ? protobuf::encode(std::vector<uint32_t>{1}) : ""};
-}
-
-void StuckRequests::note_outputs(uint64_t outputs, const DeviceState& state) {
-  if (std::exchange(outputs_, outputs) < outputs && !state.open.empty())
-    last_ticket_ = state.open.rbegin()->first;
-}
-
-uint64_t StuckRequests::at_most(const DeviceState& state) const {
-  if (outputs_ == 0) return 0;
-  return std::min<uint64_t>(outputs_,
-                            std::distance(state.open.begin(), state.open.upper_bound(last_ticket_)));
 }
 
 uint64_t Places::count() const {
@@ -97,20 +85,53 @@ bool Places::passes_guard(const Demand& demand) const {
   return std::max((unseen + 1) * kGuardedMemory, for_garbage) <= free_bytes;
 }
 
-// Loans go one at a time, so that the free memory shows what the last one took. A borrower may call in its
-// turn and take its memory only afterwards, so there are about as many loans as places. Deep chains and locks
-// can need more. Each of those takes a longer standstill.
-bool Places::lend(const Demand& demand, uint64_t calls, Duration standstill) const {
-  if (untaken > 0) return false;
-  const uint64_t open = demand.all.requests - 1;
-  const uint64_t lenders = std::min(calls, std::max(count(), kFewestLoans));
-  const auto beyond =
-      static_cast<int64_t>(has_memory(demand) ? held(demand) - count() - lenders : open - lenders);
-  if (beyond > 0 && standstill < (beyond + 1) * kStandstill) return false;
+// Those that wait have taken their memory, so it may use what `has_place` spares.
+bool Places::lets_overtake(const Demand& demand, uint64_t at_work) const {
+  return at_dead_outlets > 0 && at_work < count() &&
+         at_work * (memory_bytes / count()) + std::max(memory_bytes / count(), demand.size * kBodyCopies) <=
+             free_bytes;
+}
+
+uint64_t Places::with_loans() const { return count() + std::max(count(), kFewestLoans); }
+
+// Loans go one at a time, so that the free memory shows what the last one took.
+bool Places::lend(const Demand& demand, const Plea& plea) const {
+  return untaken == 0 && earns_loan(demand, plea) && has_memory_to_lend(demand, plea.need);
+}
+
+bool Places::earns_loan(const Demand& demand, const Plea& plea) const {
+  const auto [need, lenders, at_work, standstill] = plea;
+  if (need == Need::none || need == Need::knot) return need == Need::knot;
+  if (at_work >= with_loans()) {
+    // They may all be waiting for a lock, whose holder waits for this call.
+    const bool is_covered = (at_work + 1 - with_loans()) * share() <= free_bytes;
+    return need >= Need::suspected && standstill >= (is_covered ? kStandstill : kLongStandstill);
+  }
+  if (need == Need::call_back || standstill >= kStandstill) return true;
+  if (at_work > 0 && !has_memory(demand)) return false;
+  return held(demand) <= (need == Need::suspected ? with_loans() : std::min(count() + lenders, with_loans()));
+}
+
+bool Places::has_memory_to_lend(const Demand& demand, Need need) const {
+  const uint64_t open = std::max<uint64_t>(demand.all.requests - 1, 1);
+  const uint64_t used = memory_bytes - std::min(memory_bytes, free_bytes);
   // Requests take no more on average than all that is in use. A caller's only one is spared that, as above.
-  uint64_t each = demand.own.requests == 1 ? 0 : (memory_bytes - std::min(memory_bytes, free_bytes)) / open;
+  uint64_t each = demand.own.requests == 1 ? 0 : used / open;
   if (has_place(demand)) each = std::min(each, demand.size * kBodyCopies);
+  // The call would otherwise be refused, so what the program keeps for itself must not count.
+  if (need == Need::knot)
+    each = std::min(each, std::max(share(), (used - std::min(used, used_at_rest)) / open));
+  // Requests that wait must leave enough for them to finish.
+  if (is_crowded(open + 1)) each = std::max(each, need == Need::knot ? share() : memory_bytes / 2);
   return each + kRequestBytes + 2 * demand.size <= free_bytes;
+}
+
+// Those that have resumed may be waiting for a lock that the next one holds.
+uint64_t Places::may_resume(uint64_t at_work, uint64_t resumed, uint64_t bytes, Duration standstill) const {
+  const uint64_t most = std::min(with_loans(), free_bytes / share());
+  if (std::max(at_work, resumed) < most) return most - std::max(at_work, resumed);
+  return resumed == 0 || (standstill >= kLongStandstill && bytes / resumed + kRequestBytes <= free_bytes) ? 1
+                                                                                                          : 0;
 }
 
 }  // namespace keel

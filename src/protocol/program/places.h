@@ -3,6 +3,7 @@
 // declares the number. journal/decisions/guests/concurrency-is-a-number.md has the reasons.
 #pragma once
 
+#include "protocol/calls/wait_graph.h"
 #include "protocol/devices/inbox.h"
 
 namespace keel {
@@ -16,16 +17,17 @@ device::Extension concurrency_event(uint32_t concurrency);
 bool is_guarded(const DeviceState& state);
 device::Extension guard_event(bool guarded);
 
-// One request may have many outputs at a dead outlet, and they stay there if it gives up. But only a request
-// that was open when their number last rose can be waiting for any.
-class StuckRequests {
- public:
-  void note_outputs(uint64_t outputs, const DeviceState& state);
-  uint64_t at_most(const DeviceState& state) const;
+// A request that waits for a lock looks like one that is slow. So Keel acts on a mere guess only when nothing
+// has moved for a while, and waits longer if a wrong guess could do harm.
+inline constexpr Duration kStandstill = 1s;
+inline constexpr Duration kLongStandstill = 5s;
 
- private:
-  uint64_t outputs_ = 0;
-  uint64_t last_ticket_ = 0;
+// Why another VM's call should get in beyond the concurrency (holder/loans.h).
+struct Plea {
+  Need need = Need::none;
+  uint64_t lenders = 0;  // Requests that have places of their own, and wait for calls to VMs.
+  uint64_t at_work = 0;  // Requests that wait for no such call.
+  Duration standstill{};
 };
 
 // A service as it is at one moment.
@@ -37,19 +39,28 @@ struct Places {
   uint64_t at_dead_outlets = 0;
   bool guarded = false;
   uint64_t open_swaps = 0;
-  uint64_t untaken = 0;  // Requests that it has been given.
+  uint64_t untaken = 0;       // Requests that it has been given.
+  uint64_t used_at_rest = 0;  // Of its memory, when it last had no request.
 
   uint64_t count() const;
   bool has_place(const Demand& demand) const;
   bool has_memory(const Demand& demand) const;
   bool admit(const Demand& demand) const { return has_place(demand) && has_memory(demand); }
-  // For a request of a VM to which `calls` of this one's lead, directly or through others. The requests that
-  // made those may be waiting for it, so they lend it their places. For `standstill`, such a call has been
-  // open and nothing has been lent.
-  bool lend(const Demand& demand, uint64_t calls, Duration standstill) const;
+  // For a request that is unlike those at dead outlets (overtaking.h), beside `at_work` others.
+  bool lets_overtake(const Demand& demand, uint64_t at_work) const;
+
+  uint64_t with_loans() const;  // The manual asks for memory for so many requests.
+  bool lend(const Demand& demand, const Plea& plea) const;
+  // Then borrowers' answers wait, since all the requests could not be at work together.
+  bool is_crowded(uint64_t open) const { return open > with_loans(); }
+  // How many may have theirs now. Of those that have, `resumed` are open, and have taken `bytes` since.
+  uint64_t may_resume(uint64_t at_work, uint64_t resumed, uint64_t bytes, Duration standstill) const;
 
  private:
   bool passes_guard(const Demand& demand) const;
+  bool earns_loan(const Demand& demand, const Plea& plea) const;
+  bool has_memory_to_lend(const Demand& demand, Need need) const;
+  uint64_t share() const { return std::max<uint64_t>(memory_bytes / with_loans(), 1); }
   uint64_t held(const Demand& demand) const;
 };
 

@@ -62,20 +62,43 @@ TEST(PlacesTest, AGuardedServiceGetsMoreThanEightOnlyWhileMuchIsFree) {
 TEST(PlacesTest, EachCallLendsOnePlaceAndAStandstillAnother) {
   Places places{0, 64 * MiB, 50 * MiB};
   const Demand nineteenth{.all = {19}, .own = {3}, .waited = 1s};
-  EXPECT_TRUE(places.lend(nineteenth, 3, 0s));
-  EXPECT_FALSE(places.lend(nineteenth, 2, 0s));
-  EXPECT_TRUE(places.lend(nineteenth, 2, 2s));
-  EXPECT_FALSE(places.lend(nineteenth, 0, 2s));
-  EXPECT_FALSE(places.lend({.all = {33}, .own = {33}}, 32, 0s));
+  EXPECT_TRUE(places.lend(nineteenth, {Need::possible, 3, 15}));
+  EXPECT_FALSE(places.lend(nineteenth, {Need::possible, 2, 16}));
+  EXPECT_TRUE(places.lend(nineteenth, {Need::possible, 2, 16, 1s}));
+  EXPECT_FALSE(places.lend(nineteenth, {Need::none, 0, 18, 1s}));
+  EXPECT_FALSE(places.lend({.all = {33}, .own = {33}}, {Need::possible, 32}));
   places.untaken = 1;
-  EXPECT_FALSE(places.lend(nineteenth, 3, 1s));
+  EXPECT_FALSE(places.lend(nineteenth, {Need::possible, 3, 15, 1s}));
 }
 
 TEST(PlacesTest, ALoanNeedsAsMuchMemoryAsTheOpenRequestsMayHaveTakenEach) {
   const Places places{2, 64 * MiB, 20 * MiB};
-  EXPECT_FALSE(places.lend({.all = {3}, .own = {2}}, 2, 0s));
-  EXPECT_TRUE(places.lend({.all = {3}, .own = {1}}, 2, 0s));
-  EXPECT_TRUE(places.lend({.all = {4}, .own = {2}}, 3, 0s));
+  EXPECT_FALSE(places.lend({.all = {3}, .own = {2}}, {Need::possible, 2}));
+  EXPECT_TRUE(places.lend({.all = {3}, .own = {1}}, {Need::possible, 2}));
+  EXPECT_TRUE(places.lend({.all = {4}, .own = {2}}, {Need::possible, 3}));
+}
+
+TEST(PlacesTest, ACallBackWaitsForNoStandstillAndAGuessNeverPassesTheLimit) {
+  const Places places{2, 64 * MiB, 50 * MiB};
+  const Demand twentieth{.all = {20}, .own = {18}};
+  EXPECT_TRUE(places.lend(twentieth, {Need::call_back, 2, 4}));
+  EXPECT_FALSE(places.lend(twentieth, {Need::call_back, 2, 5}));
+  EXPECT_FALSE(places.lend(twentieth, {Need::possible, 2, 5, 1h}));
+}
+
+TEST(PlacesTest, AKnotIsNotRefusedForMemoryThatTheProgramKeepsAnyway) {
+  Places places{2, 64 * MiB, 20 * MiB};
+  EXPECT_FALSE(places.lend({.all = {3}, .own = {2}}, {Need::knot}));
+  places.used_at_rest = 43 * MiB;
+  EXPECT_TRUE(places.lend({.all = {3}, .own = {2}}, {Need::knot}));
+}
+
+TEST(PlacesTest, BorrowersResumeOnlyAsTheMemoryAllowsButAlwaysOne) {
+  EXPECT_EQ((Places{2, 60 * MiB, 50 * MiB}.may_resume(1, 0, 0, 0s)), 3);
+  const Places full{2, 60 * MiB, 6 * MiB};
+  EXPECT_EQ(full.may_resume(0, 4, 44 * MiB, 1h), 0);
+  EXPECT_EQ(full.may_resume(4, 4, 1 * MiB, kLongStandstill), 1);
+  EXPECT_EQ(full.may_resume(2, 0, 0, 0s), 1);
 }
 
 TEST(PlacesTest, TheNumberIsStoredWithTheVm) {

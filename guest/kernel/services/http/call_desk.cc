@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "kernel/services/http/devices.h"
 #include "kernel/services/http/large_response.h"
 #include "kernel/services/http/owed.h"
 #include "protocol/program/outlets.h"
@@ -10,6 +11,10 @@
 namespace keel::kernel {
 namespace {
 
+using held_writes::Order;
+
+uint64_t last_write = 0;
+boost::intrusive::list<HeldWrite, SizeNotKept> all_held;
 uint64_t last_ticket = 0;
 size_t unfinished = 0;  // At all desks, with those whose responses come in parts.
 std::vector<CallDesk*> all_desks;
@@ -24,6 +29,36 @@ std::string_view key_in(const HttpMessage& head) {
 
 }  // namespace
 
+HeldWrite::HeldWrite(unsigned outlet, std::function<void()> on_loan)
+    : number_(++last_write),
+      outlet_(outlet),
+      accepted_before_(requests_accepted()),
+      on_loan_(std::move(on_loan)) {
+  all_held.push_back(*this);
+}
+
+bool HeldWrite::obey(const keel_event& event) {
+  vm::AnswerHeader header;
+  std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
+  if (header.ticket != held_writes::kTicket) return false;
+  const auto order = static_cast<Order>(header.offset);
+  for (HeldWrite& write : all_held) {
+    if (order != Order::list && write.number_ == header.replaces) write.lend(order);
+    if (order != Order::list || write.loan_ == Order::lend_any) continue;
+    const vm::CallOrder news{{held_writes::kTicket, latest_open_ticket(write.accepted_before_),
+                              static_cast<uint32_t>(CallStep::wants), write.outlet_},
+                             as_word(&write.number_),
+                             sizeof write.number_};
+    call_runner(vm::KernelCall::outlet_call, &news);
+  }
+  return true;
+}
+
+void HeldWrite::lend(Order loan) {
+  if (loan_ != Order::lend_any) loan_ = loan;
+  on_loan_();
+}
+
 CallDesk::CallDesk(unsigned outlet, size_t outlets)
     : outlet_(outlet),
       most_open_(open_swaps_each(outlets)),
@@ -31,9 +66,19 @@ CallDesk::CallDesk(unsigned outlet, size_t outlets)
   all_desks.push_back(this);
 }
 
-SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std::string_view body) {
-  if (open_count_ >= most_open_ || unfinished >= limits::kOpenSwaps || open_bytes_ >= most_open_bytes_)
-    return nullptr;
+bool CallDesk::has_room(std::optional<Order> loan) const {
+  const auto is_under = [&](size_t count, size_t most) { return count < most + (loan ? most / 3 : 0); };
+  return loan == Order::lend_any ||
+         (is_under(open_count_, most_open_) && is_under(unfinished, limits::kOpenSwaps) &&
+          is_under(open_bytes_, most_open_bytes_));
+}
+
+SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std::string_view body,
+                           std::optional<Order> loan) {
+  if (!has_room(loan)) return nullptr;
+  if (unfinished >= held_writes::kMostCalls)
+    return answered(
+        error_reply(http::status::service_unavailable, "not-sent", "too many of the VM's calls are open"));
   const std::string first_line = (head.method + ' ').append(target);
   std::string text = first_line + '\n';
   for (const auto& [name, value] : head.fields) text.append(name).append(":").append(value).append("\n");

@@ -3,8 +3,26 @@
 #pragma once
 
 #include "kernel/services/http/swap_book.h"
+#include "protocol/ports/held_writes.h"
 
 namespace keel::kernel {
+
+// A write of a call that has to wait, for as long as it does (protocol/ports/held_writes.h).
+class HeldWrite : public boost::intrusive::list_base_hook<AutoUnlink> {
+ public:
+  HeldWrite(unsigned outlet, std::function<void()> on_loan);
+
+  static bool obey(const keel_event& event);  // False if it is no order of the holder's.
+  void lend(held_writes::Order loan);
+  std::optional<held_writes::Order> loan() const { return loan_; }
+
+ private:
+  const uint64_t number_;
+  const unsigned outlet_;
+  const uint64_t accepted_before_;
+  std::function<void()> on_loan_;
+  std::optional<held_writes::Order> loan_;
+};
 
 // A method that throws std::bad_alloc can be called again, and makes no second call.
 class CallDesk {
@@ -14,7 +32,9 @@ class CallDesk {
   unsigned outlet() const { return outlet_; }
   // The result's number is the call's ticket. Null if too many are open, or a restart holds new ones back:
   // wait for `room`.
-  SwapPointer call(const HttpMessage& head, std::string_view target, std::string_view body);
+  SwapPointer call(const HttpMessage& head, std::string_view target, std::string_view body,
+                   std::optional<held_writes::Order> loan);
+  bool has_room(std::optional<held_writes::Order> loan) const;
   void on_answer(const keel_event& event);  // It may be another desk's.
   void wake_writers(bool all);
 

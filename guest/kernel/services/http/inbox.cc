@@ -37,6 +37,7 @@ struct Running {
   std::optional<int64_t> short_since;  // Of memory for its response.
   size_t size = 0;
   std::weak_ptr<void> unread;  // Its charge.
+  uint64_t accepted_before = 0;
 };
 struct Offer {
   SocketPointer socket;
@@ -52,6 +53,7 @@ keel_owner owner;
 bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
 std::list<Running> running;
+uint64_t accepted_count = 0;
 size_t most_descriptors = kMostDescriptors;  // The limit of the process that last accepted, as it was then.
 std::optional<Reaction> on_change;
 std::optional<Request> taken;  // And not yet accepted, for want of memory.
@@ -150,6 +152,7 @@ bool on_accept() try {
   added->size = size;
   added->unread = charge;
   socket->send_whole(std::move(request.text), std::move(charge));
+  added->accepted_before = accepted_count++;
   running.splice(running.end(), fresh);
   taken.reset();
   return true;
@@ -241,6 +244,15 @@ void start_http() {
 const AtStart kAtStart(start_http);
 
 }  // namespace
+
+uint64_t requests_accepted() { return accepted_count; }
+
+uint64_t latest_open_ticket(uint64_t accepted) {
+  const auto latest = std::find_if(running.rbegin(), running.rend(), [&](const Running& request) {
+    return request.accepted_before < accepted;
+  });
+  return latest != running.rend() ? latest->ticket : 0;
+}
 
 void take_events_for_http() {
   if (!std::exchange(started, true)) on_change->soon();

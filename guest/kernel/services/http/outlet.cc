@@ -35,7 +35,7 @@ std::map<std::string, CallDesk> desks;  // By path.
 // memory only one grows, and the program keeps the rest of the others.
 class Client;
 UnreadBytes large_bodies;
-const Client* favoured = nullptr;
+Client* favoured = nullptr;
 
 size_t most_body_bytes() { return desks.empty() ? kMostFormBytes : limits::kCallBody; }
 
@@ -43,6 +43,10 @@ size_t most_body_bytes() { return desks.empty() ? kMostFormBytes : limits::kCall
 std::string path_of(const std::string& target) {
   const auto url = boost::urls::parse_uri(target);
   return url ? std::string(url->encoded_resource()) : target;
+}
+
+auto desk_for(const std::string& path) {
+  return desks.find(path.substr(0, path.find_first_of("/?", std::strlen(http_guest::kOutletPath) + 1)));
 }
 
 // One response, from its request until the program has read its last byte.
@@ -186,15 +190,37 @@ class Client final : public SocketServer {
     if (body_taken_ <= kParsedAtOnce || held_back_) return false;
     body_charge_ = large_bodies.add(body_taken_);
     if (body_may_grow()) return false;
+    if (const auto desk = desk_for(path_of(reader_.message().target)); desk != desks.end())
+      note_held(desk->second);
     paused_.emplace();
     reaction_.soon();
     return true;
   }
 
+  std::optional<held_writes::Order> loan() const { return held_write_ ? held_write_->loan() : std::nullopt; }
+
+  void note_held(const CallDesk& desk) {
+    if (held_write_) return;
+    held_write_.emplace(desk.outlet(), [this, &desk] {
+      if (!desk.has_room(loan())) return;
+      room_.unlink();
+      socket_->wake_writer();
+    });
+  }
+
+  // Without the memory for one more body, the write that has the favour must go first.
+  bool claims_favour() const {
+    if (loan() != held_writes::Order::lend_any || favoured->loan() == loan()) return false;
+    if (call_runner(vm::KernelCall::can_back, 3 * limits::kCallBody) != 0) return true;
+    if (favoured->held_write_) favoured->held_write_->lend(held_writes::Order::lend_any);
+    return false;
+  }
+
   // One thread may write several bodies by turns, so the favour passes on when all have blocked.
-  bool body_may_grow() const {
+  bool body_may_grow() {
     if (favoured == this || large_bodies.has_room_for(0)) return true;
-    if (favoured == nullptr || (!favoured->held_back_ && !has_ready_thread())) favoured = this;
+    if (favoured == nullptr || (!favoured->held_back_ && !has_ready_thread()) || claims_favour())
+      favoured = this;
     return favoured == this;
   }
 
@@ -202,6 +228,7 @@ class Client final : public SocketServer {
     std::string().swap(body_);
     body_taken_ = 0;
     body_charge_.reset();
+    held_write_.reset();
     if (favoured == this) favoured = nullptr;
   }
 
@@ -253,15 +280,16 @@ class Client final : public SocketServer {
     const std::string target = path_of(request.target);
     const size_t query = target.find('?');
     const auto book = books_by_path.find(target);
-    const size_t after_name = target.find_first_of("/?", std::strlen(http_guest::kOutletPath) + 1);
-    const auto desk = desks.find(target.substr(0, after_name));
+    const auto desk = desk_for(target);
     if (const auto text = query != std::string::npos && target.substr(0, query) == http_guest::kOutletPath
                               ? answer_about_inherited(request.method, target.substr(query + 1))
                               : std::nullopt) {
       next.swap = answered(*text);
     } else if (desk != desks.end()) {
-      next.swap = desk->second.call(request, std::string_view(target).substr(desk->first.size()), body_);
+      next.swap =
+          desk->second.call(request, std::string_view(target).substr(desk->first.size()), body_, loan());
       if (!next.swap) {
+        note_held(desk->second);
         desk->second.room.add(room_);
         return false;
       }
@@ -335,6 +363,7 @@ class Client final : public SocketServer {
   Watch room_;            // In a book's queue while a form waits for that.
   std::optional<owed::HeldBack> held_back_;  // Until that form has been written.
   std::optional<owed::HeldBack> paused_;     // Until its body may grow.
+  std::optional<HeldWrite> held_write_;      // From either of those, if it is a call.
   UnreadBytes::Charge body_charge_;
   std::optional<owed::OpenRead> open_read_;
   Watch asleep_;
@@ -385,6 +414,7 @@ void open_outlet() {
 
 void on_outcome(const keel_event& event) {
   if (event.type == vm::kAnswerEvent) {
+    if (HeldWrite::obey(event)) return;
     for (auto& [path, desk] : desks) desk.on_answer(event);
   } else if (const auto book = books.find(SwapId::unpack(event.number).outlet); book != books.end()) {
     book->second.on_outcome(event);
