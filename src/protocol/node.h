@@ -9,6 +9,7 @@
 #include "protocol/devices/debts.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/state.h"
+#include "protocol/devices/unnamed_restarts.h"
 #include "protocol/holder/activity.h"
 #include "protocol/ports/ports.h"
 
@@ -144,6 +145,7 @@ class Node {
   // Safe to repeat.
   Result<Releases> releases(VmId vm) const;
   bool knows_restart(VmId vm, uint64_t id) const;  // As the VM's primary: it is past, or under way.
+  Result<UnnamedRestarts> unnamed_restarts(VmId vm) const;
   Result<work::Precedent> precedent_of(VmId vm, uint64_t task, const FileContents& contents) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);

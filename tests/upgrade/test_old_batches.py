@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_apply import write_vms
 from test_apply_jobs import payments, restart
 from test_restart import REFUSED, STARTER, keel
@@ -78,7 +77,30 @@ def test_a_restart_from_before_the_upgrade_is_recognised(site, tmp_path):  # noq
     assert repeat_after_the_upgrade(site, tmp_path / "root", (1, 1)) == [(200, 2)] * 2
 
 
-@open_bug("a restart from below level 8 is made again under the same request, if its files' times differ")
 @pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
 def test_a_restart_from_before_the_upgrade_is_recognised_with_other_times(site, tmp_path):  # noqa: F811
     assert repeat_after_the_upgrade(site, tmp_path / "root", (2, 2)) == [(200, 2)] * 2
+
+
+@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
+def test_a_restart_that_may_be_from_before_the_upgrade_needs_a_run(site, tmp_path):  # noqa: F811
+    def pay(month, time, name=None):
+        (root / "batch").write_text(month)
+        os.utime(root / "batch", (time, time))
+        return restart(c, root, name or month)
+
+    c = site.cluster
+    (root := tmp_path / "root").mkdir()
+    shutil.copy(STARTER, root / "app")
+    site.keel("vm", "create", "job", "--root", root, "--program", "/app", "--disk", 32, "--kind", "job",
+              *PLACES, "--", "swap=alice", "exit=0")
+    payments(c)
+    assert [pay(month, 1) for month in ("feb", "mar", "apr")] == [(200, 2), (200, 3), (200, 4)]
+    upgrade_together(site)
+    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["protected"], timeout=120)
+    assert [pay("feb", 2), pay("apr", 2)] == [(409, 4), (200, 4)]
+    c.keel("host", "raise-level")
+    assert pay("feb", 3) == (409, 4)
+    assert [pay(month, 3, f"{month}&run={month}") for month in ("may", "jun")] == [(200, 5), (200, 6)]
+    # The VM no longer keeps their releases.
+    assert [pay("mar", 4), pay("apr", 4), pay("jul", 4, "apr")] == [(200, 6), (200, 6), (409, 6)]

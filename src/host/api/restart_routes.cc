@@ -7,6 +7,8 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "client/client.h"
+#include "files/copy.h"
+#include "files/parcel.h"
 #include "host/api/forward.h"
 #include "host/api/program_json.h"
 #include "host/api/question.h"
@@ -18,6 +20,7 @@
 #include "protocol/devices/work.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
+#include "protocol/wire/reasons.h"
 #include "vm/loaded_arguments.h"
 
 namespace keel::host {
@@ -77,14 +80,37 @@ std::string digest_of(const NewProgram& with) {
 
 // A repeat may reach a host of 0.5.0, or follow an attempt that did, and must then have the id which that
 // gives.
-uint64_t id_of(const Node& node, const Exchange& exchange, VmId vm, const RestartRequest& request) {
+Result<uint64_t> id_of(const Node& node, const Exchange& exchange, VmId vm, const RestartRequest& request) {
   const std::string name = *exchange.parameter("request");
   const Program& program = request.with.program;
   const uint64_t older =
       request.back ? hash64(name, *request.back) : hash_of(exchange, program, program.sha256);
-  if (node.level() < kEighthLevel || node.knows_restart(vm, older)) return older;
-  return past_restarts::id_of(name,
-                              request.back ? older : hash_of(exchange, program, digest_of(request.with)));
+  if (node.knows_restart(vm, older)) return older;
+  const uint64_t id =
+      node.level() < kEighthLevel
+          ? older
+          : past_restarts::id_of(name,
+                                 request.back ? older : hash_of(exchange, program, digest_of(request.with)));
+  const bool may_have_other_times =
+      request.with.files && !program.sha256.empty() && !name.starts_with(files::kDrawnRequest);
+  if (!may_have_other_times || node.knows_restart(vm, id)) return id;
+
+  const Result<UnnamedRestarts> unnamed = node.unnamed_restarts(vm);
+  if (!unnamed) return pass_on(unnamed);
+  for (const UnnamedRestarts::Archive& archive : unnamed->archives) {
+    const uint64_t first = hash_of(exchange, program, archive.sha256);
+    if (!node.knows_restart(vm, first)) continue;
+    if (files::root_of(archive.release) == digest_of(request.with)) return first;
+    return fail(Errc::conflict, "an earlier restart with this `request` had other files");
+  }
+  // A run that has a name starts only once, whichever restarts bring it.
+  if (unnamed->has_others && work::may_be_job(program) && !declared::run(program.environment)) {
+    return fail(
+        Errc::conflict, reason::kJobHasRun,
+        "the VM may have had this restart below level 8, when it kept no names, and the program may be a job "
+        "that would run again. Name its run with `kind=job` and `run`, or declare `kind=worker`");
+  }
+  return id;
 }
 
 // The parts of a request that do not depend on its program. `with` has only its times.
@@ -138,7 +164,9 @@ Duration longest_time(const RestartRequest& request) {
 
 void send(const Services& services, const Exchange& exchange, const VmRecord& record,
           RestartRequest request) {
-  request.id = id_of(services.node, exchange, record.id, request);
+  const Result<uint64_t> id = id_of(services.node, exchange, record.id, request);
+  if (!id) return exchange.refuse(id.error());
+  request.id = *id;
   if (const auto old = services.node.program(record.id); old && *old && !exchange.parameter("grace_ms")) {
     if (const auto grace = declared::grace((*old)->environment)) request.grace = *grace;
   }
@@ -208,7 +236,8 @@ void restart(const Services& services, const Exchange& original) {
   if (!manner) return original.refuse(manner.error());
   // This host may itself repeat the request, to follow the VM.
   std::random_device random;
-  original.request().query.try_emplace("request", fmt::format("{:08x}{:08x}", random(), random()));
+  original.request().query.try_emplace(
+      "request", fmt::format("{}{:08x}{:08x}", files::kDrawnRequest, random(), random()));
 
   const auto serve = [&services, given = *given, manner = *manner](const Exchange& exchange) {
     const auto with_record = [&services, exchange, given, manner](const VmRecord& record) {

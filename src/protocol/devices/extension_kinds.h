@@ -23,6 +23,7 @@ enum Kind : uint32_t {
   kRun = 202,           // One for each, by name.
   kWork = 440,          // One for each, by its hash.
   kPastRestarts = 441,  // Each has many.
+  kUnnamedRestarts = 442,
 
   // Admission.
   kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.

@@ -7,6 +7,7 @@
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
+#include "protocol/devices/unnamed_restarts.h"
 #include "protocol/holder/deletion.h"
 #include "protocol/holder/lobby.h"
 #include "protocol/holder/pacer.h"
@@ -85,6 +86,7 @@ class Primary {
   const std::optional<Program>& program() const { return journal_.state().program; }
   Releases releases() const { return releases_in(journal_.state()); }
   bool knows_restart(uint64_t id) const;
+  UnnamedRestarts unnamed_restarts() const { return unnamed_restarts_in(journal_.state()); }
   work::Precedent precedent_of(uint64_t task, const FileContents& contents) const;
   // It has all that the log has now.
   void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);

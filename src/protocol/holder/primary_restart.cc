@@ -69,6 +69,7 @@ void Primary::restart(RestartRequest request, Callback<> done) {
     return done(fail(Errc::unavailable, "the VM is still growing"));
   if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
   if (const Result<> room = past_restarts::make_room(journal_); !room) return done(room);
+  keep_unnamed_restarts(journal_, context_.level() >= kEighthLevel, restart_ != nullptr);
   const std::optional<Release> current = releases().current;
   const bool is_job = current && !current->run.empty();
   if (!request.probes && current && request.back == current->number &&

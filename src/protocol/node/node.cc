@@ -371,6 +371,12 @@ bool Node::knows_restart(VmId vm, uint64_t id) const {
   return primary != nullptr && primary->knows_restart(id);
 }
 
+Result<UnnamedRestarts> Node::unnamed_restarts(VmId vm) const {
+  const Primary* primary = parts_->primary(vm);
+  if (primary == nullptr) return not_yet();
+  return primary->unnamed_restarts();
+}
+
 Result<Releases> Node::releases(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();

@@ -1,0 +1,26 @@
+// The restarts that a VM had below level 8. Each is known only by one hash, of its `request` together with
+// its archive's bytes, so a repeat whose files have other times looks like a new restart.
+#pragma once
+
+#include "protocol/devices/journal.h"
+
+namespace keel {
+
+struct UnnamedRestarts {
+  struct Archive {
+    std::string sha256;
+    std::string release;  // As the program's environment names its files.
+  };
+
+  // Of the releases that the VM has kept since its upgrade. With these, a repeat can be given its first hash
+  // again.
+  std::vector<Archive> archives;
+  bool has_others = false;
+};
+
+UnnamedRestarts unnamed_restarts_in(const DeviceState& state);
+// Before each restart, which may drop a release. From level 8 on that is named. `under_way` says that another
+// has yet to end.
+void keep_unnamed_restarts(Journal& journal, bool is_named, bool under_way);
+
+}  // namespace keel
