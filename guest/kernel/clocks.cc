@@ -13,6 +13,20 @@ namespace {
 constexpr clockid_t kOfThread = 4;
 constexpr int kIdShift = 3;
 
+// For a call whose deadline is on a clock that counts standstills. Gives where that lies on the monotonic
+// one.
+int64_t follow_clock(clockid_t clock) {
+  wake_on(standstills());
+  const int64_t left = *current_call().deadline - read_clock(clock);
+  return now() + std::max<int64_t>(left, 0);
+}
+
+int64_t deadline_in(clockid_t clock, User<timespec> duration) {
+  if (!vm::counts_standstills(clock, false)) return deadline_in(duration);
+  if (!current_call().deadline) current_call().deadline = read_clock(clock) + nanoseconds_in(duration.read());
+  return follow_clock(clock);
+}
+
 int64_t sys_clock_gettime(clockid_t clock, User<timespec> time) {
   time.write(to_timespec(read_clock(clock)));
   return 0;
@@ -23,7 +37,7 @@ int64_t sys_clock_nanosleep(clockid_t clock, int flags, User<timespec> time, Use
   if (!time) return -EFAULT;
   const bool absolute = (flags & TIMER_ABSTIME) != 0;
   if (clock != CLOCK_MONOTONIC) read_clock(clock);
-  const int64_t deadline = absolute ? deadline_at(clock, time) : deadline_in(time);
+  const int64_t deadline = absolute ? deadline_at(clock, time) : deadline_in(clock, time);
   const int64_t remaining = deadline - now();
   if (remaining <= 0) {
     yield_turn();
@@ -73,6 +87,11 @@ int64_t nanoseconds_in(const timeval& time) {
   return nanoseconds_in(timespec{time.tv_sec, time.tv_usec * kMicrosecond});
 }
 
+WaitQueue& standstills() {
+  static WaitQueue queue;
+  return queue;
+}
+
 bool is_cpu_clock(clockid_t clock) {
   return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
 }
@@ -96,6 +115,10 @@ int64_t deadline_in(User<timespec> duration) {
 }
 
 int64_t deadline_at(clockid_t clock, User<timespec> time) {
+  if (time && vm::counts_standstills(clock, true)) {
+    if (!current_call().deadline) current_call().deadline = nanoseconds_in(time.read());
+    return follow_clock(clock);
+  }
   if (const auto deadline = current_call().deadline) return *deadline;
   return deadline_after(time ? std::max<int64_t>(nanoseconds_in(time.read()) - read_clock(clock), 0) : -1);
 }

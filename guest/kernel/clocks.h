@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "kernel/user.h"
+#include "kernel/waiting.h"
 
 namespace keel::kernel {
 
@@ -23,6 +24,9 @@ inline timeval to_timeval(int64_t time) { return {time / kSecond, time % kSecond
 // Throws EINVAL for a clock that does not exist.
 int64_t read_clock(clockid_t clock);
 bool is_cpu_clock(clockid_t clock);
+
+// Woken when the monotonic clock has left some time out. A deadline on another clock has then come nearer.
+WaitQueue& standstills();
 
 // The current call's deadline, given as a duration or as a time on `clock`. A null pointer is kNever.
 int64_t deadline_in(User<timespec> duration);

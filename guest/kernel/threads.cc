@@ -1,6 +1,7 @@
 #include "kernel/threads.h"
 
 #include "kernel/calls.h"
+#include "kernel/clocks.h"
 #include "kernel/futex.h"
 
 namespace keel::kernel {
@@ -94,6 +95,9 @@ bool run_once(Thread& thread) {
       break;
     case Stop::pieces:
       piece_watcher();
+      break;
+    case Stop::stood_still:
+      standstills().wake();
       break;
     case Stop::system_call:
       thread.in_call = true;
@@ -205,7 +209,11 @@ void run_threads() {
     thread_watcher.all_blocked(true);
     const int64_t news = call_runner(KernelCall::idle, next_timer(), wants_input());
     thread_watcher.all_blocked(false);
-    if (news != 0) news == vm::kHasPieces ? piece_watcher() : on_input();
+    if (news == vm::kStoodStill) {
+      standstills().wake();
+    } else if (news != 0) {
+      news == vm::kHasPieces ? piece_watcher() : on_input();
+    }
   }
 }
 

@@ -12,8 +12,8 @@ namespace keel::kernel {
 
 // What a system call remembers from one try to the next.
 struct CallProgress {
-  std::optional<int64_t> deadline;
-  size_t done = 0;  // For the handler's own use, such as the bytes written so far.
+  std::optional<int64_t> deadline;  // On the call's own clock, if that counts standstills.
+  size_t done = 0;                  // For the handler's own use, such as the bytes written so far.
   // As in Linux, a call keeps its file although another thread closes the descriptor.
   std::vector<std::pair<int, std::shared_ptr<File>>> files;
 };

@@ -15,7 +15,11 @@ namespace {
 class IntervalTimer {
  public:
   IntervalTimer(clockid_t clock, std::function<void(int64_t)> on_expiry)
-      : clock_(clock), on_expiry_(std::move(on_expiry)) {}
+      : clock_(clock), on_expiry_(std::move(on_expiry)) {
+    standstill_.on_change = [this](uint32_t) {
+      if (timer_.deadline() != kNever) arm();
+    };
+  }
 
   itimerspec setting() const {
     const int64_t deadline = timer_.deadline();
@@ -28,22 +32,34 @@ class IntervalTimer {
     const int64_t value = nanoseconds_in(wanted.it_value);
     const int64_t interval = nanoseconds_in(wanted.it_interval);
     const itimerspec before = setting();
-    const int64_t wait = (flags & TIMER_ABSTIME) != 0 ? value - read_clock(clock_) : value;
+    const bool until_a_time = (flags & TIMER_ABSTIME) != 0;
+    standstill_.unlink();
+    if (vm::counts_standstills(clock_, until_a_time)) standstills().add(standstill_);
     interval_ = interval;
-    timer_.set(value == 0 ? kNever : (due_ = now() + wait));
+    due_ = until_a_time ? value : time() + value;
+    value == 0 ? timer_.set(kNever) : arm();
     return before;
   }
 
  private:
+  int64_t time() const { return standstill_.is_linked() ? read_clock(clock_) : now(); }
+
+  void arm() {
+    const int64_t left = due_ - time();
+    timer_.set(standstill_.is_linked() ? now() + left : due_);
+  }
+
   void expire() {
-    const int64_t count = interval_ == 0 ? 1 : 1 + (now() - due_) / interval_;
+    const int64_t count = interval_ == 0 ? 1 : 1 + std::max<int64_t>(time() - due_, 0) / interval_;
     on_expiry_(count);
-    if (interval_ != 0) timer_.set(due_ += count * interval_);
+    due_ += count * interval_;
+    if (interval_ != 0) arm();
   }
 
   clockid_t clock_;
   std::function<void(int64_t)> on_expiry_;
-  int64_t due_ = 0;
+  Watch standstill_;  // Linked if the timer counts those.
+  int64_t due_ = 0;   // By `time`.
   int64_t interval_ = 0;
   Timer timer_{[this] { expire(); }};
 };

@@ -50,7 +50,7 @@ enum Wake : uint32_t {
   kWakeLease = 2,
   kWakePace = 4,
   kWakeRoom = 8,
-  kWakeFinish = 16,  // Or for a list of what is owed, or for pieces of files.
+  kWakeFinish = 16,  // Or for a list of what is owed, for pieces of files, or for a lapse.
   kWakeBySignal = 32,
 };
 
@@ -90,6 +90,7 @@ struct Control {
   std::atomic<uint32_t> hold_swaps;
   std::atomic<uint32_t> lists_wanted;  // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;
+  std::atomic<int64_t> lapsed_ns;  // The end of the last lease that ran out before it was renewed.
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes, output_epochs,
       output_bytes;  // The Pace.
   std::atomic<uint32_t> large_replies;

@@ -20,7 +20,7 @@ enum class KernelCall : uint32_t {
   take_over = 0x100,
   // (Turn*). Runs one of the program's threads until it stops.
   run_thread,
-  // (deadline, InputKinds). Returns 1 if there is such an input, or kHasPieces.
+  // (deadline, InputKinds). Returns 1 if there is such an input, or kHasPieces or kStoodStill.
   idle,
   // (address, size, PROT_READ or PROT_WRITE). Returns 1 if the program may use the bytes that way.
   allows,
@@ -101,11 +101,16 @@ enum class KernelCall : uint32_t {
   // A runner older than wire version 8 gives -ENOSYS for these.
   // (). Returns 0 if `set_kind` may be given kCopyOnWrite, and -ENOSYS while the cluster has older hosts.
   start_copying_on_write = 0x1e3,
-  // (time on the wall clock). Returns for how many nanoseconds the guest has been kept from running since.
+  // (time on the wall clock, on the monotonic clock). Returns for how many nanoseconds the guest has been
+  // kept
+  // from running since, as the one clock or the other has counted them.
   stood_still_since = 0x210,
 };
 
 inline constexpr int64_t kHasPieces = 2;
+// The monotonic clock has left some time out, which other clocks count. Only a kernel of version 4 on gets
+// this.
+inline constexpr int64_t kStoodStill = 3;
 
 struct Heap {
   uint64_t start = 0;
@@ -176,6 +181,14 @@ struct Handover {
   uint64_t first_stack;  // Where argc is, or 0 if that is not known.
 };
 
+// Whether a wait on this clock goes on while the guest stands still. As in Linux, one for a duration on the
+// wall clock is measured on the monotonic one.
+constexpr bool counts_standstills(clockid_t clock, bool until_a_time) {
+  if (clock == CLOCK_REALTIME) return until_a_time;
+  return clock == CLOCK_BOOTTIME || clock == CLOCK_BOOTTIME_ALARM || clock == CLOCK_REALTIME_ALARM ||
+         clock == CLOCK_TAI;
+}
+
 constexpr uint64_t set_of(int signal) { return uint64_t{1} << (signal - 1); }
 
 // Those whose default is to do nothing. Nothing could continue a stopped guest, so the signals of job control
@@ -197,7 +210,8 @@ enum class Stop : uint32_t {
   system_call,  // `rip` is at the instruction.
   waiting,      // In keel_wait_until, with its deadline in `rdx`. It makes the call again when it is resumed.
   fault,
-  pieces,  // See KernelCall::take_piece.
+  pieces,       // See KernelCall::take_piece.
+  stood_still,  // See kStoodStill.
 };
 
 struct Turn {

@@ -249,6 +249,9 @@ struct GuestState {
   Transfer transfer = Transfer::none;
   std::array<Standstill, 8> standstills{};  // The latest long ones, the oldest first.
   int64_t transfer_resumes_by = 0;          // While that is paused.
+  int64_t left_out_ns = 0;                  // By the monotonic clock. CLOCK_BOOTTIME counts this too.
+  uint64_t sleep_counts_standstills = 0;    // The sleep that is under way is not on the monotonic clock.
+  uint64_t has_untold_standstill = 0;       // Since the kernel last heard of one.
 
   bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
 };

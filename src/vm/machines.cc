@@ -382,7 +382,8 @@ class RunnerMachines final : public Machines {
     asio::post(shared_.readers, [core = shared_.core, images = shared_.options.open_images(vm),
                                  done = std::move(done)]() mutable {
       Result<GuestClock> clock = images.and_then(read_state).map([](const GuestState& state) {
-        return GuestClock{state.monotonic_ns, state.wall_ns};
+        // The next program's two clocks begin together, and neither may go back.
+        return GuestClock{state.monotonic_ns + state.left_out_ns, state.wall_ns};
       });
       asio::post(core, [done = std::move(done), clock = std::move(clock)] { done(clock); });
     });

@@ -199,8 +199,11 @@ void RunnerLink::number_swaps(const std::vector<SwapNumbers>& outlets) {
 }
 
 void RunnerLink::lease_until(Time deadline) {
+  const int64_t last = control_.lease_ns;
+  const bool has_lapsed = last > 0 && Time(Duration(last)) < Time::clock::now();
+  if (has_lapsed) control_.lapsed_ns = last;
   control_.lease_ns = deadline.time_since_epoch().count();
-  notify(kWakeLease);
+  notify(has_lapsed ? kWakeFinish : kWakeLease);
   end_if_stopped();
 }
 

@@ -32,6 +32,7 @@ class DaemonLink {
             control_.reply_bytes, control_.output_epochs, control_.output_bytes};
   }
   Time lease() const { return Time(Duration(control_.lease_ns)); }
+  Time lapsed_at() const { return Time(Duration(control_.lapsed_ns)); }
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
   bool holds_swaps() const { return control_.hold_swaps != 0 && !passes_hold_; }

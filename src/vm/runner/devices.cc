@@ -189,7 +189,7 @@ std::optional<int64_t> serve_call(Guest& guest, Scheduler& scheduler) {
     case KEEL_CALL_WRITE:
       return transfer(guest, scheduler, call == KEEL_CALL_WRITE, a, b, c);
     case KEEL_CALL_NOW:
-      return guest.clock();
+      return guest.read_clock();
     case kWallClockCall:
       return wall_clock();
     case KEEL_CALL_DISK_BLOCKS:

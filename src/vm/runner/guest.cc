@@ -50,24 +50,60 @@ void Guest::resume() {
     state.monotonic_ns = control.clock_ns;
     state.wall_ns = control.clock_wall_ns;
   }
-  // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
+  // The clock goes on from where it was saved. Only the wall clocks show the time spent down.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
-  active_until_ = host_now() - Duration(down);
+  active_until_ = clock_zero_ + Duration(state.monotonic_ns);
+  note_standstill(host_now());
   // A library that finds a response and its own overdue timeout together may read the one and report the
   // other. So a service first sees to its timers, until it sleeps.
   if (state.owed_table != 0) inputs.withhold_outcomes(std::min(Duration(down), kTimeForTimers));
   show_vitals();
 }
 
-void Guest::note_let_run(Time now) {
-  const Duration length = now - std::exchange(active_until_, now);
-  if (length < kShortestStandstill) return;
-  std::shift_left(state.standstills.begin(), state.standstills.end(), 1);
-  state.standstills.back() = {wall_clock(), length.count()};
+// A program with an older kernel was promised that they count. Below level 8, from which on pages may be
+// copied on write, the guest could move to a host whose CLOCK_BOOTTIME would go back by them.
+bool Guest::leaves_standstills_out() const {
+  return !has_old_kernel(state) && channel().control.allows_copy_on_write != 0;
 }
 
-int64_t Guest::stood_still_since(int64_t wall_ns) const {
+int64_t Guest::read_clock() {
+  const Time now = host_now();
+  note_let_run(now);
+  return clock(now);
+}
+
+void Guest::note_let_run(Time now) {
+  note_standstill(now);
+  active_until_ = now;
+  stands_still_ = false;
+}
+
+void Guest::note_slept_until(Time time) {
+  if (time <= active_until_) return;
+  active_until_ = time;
+  stands_still_ = false;
+}
+
+void Guest::note_standstill(Time now) {
+  const Duration length = now - active_until_;
+  if (length < (stands_still_ ? 1ms : kShortestStandstill)) return;
+  active_until_ = now;
+  if (!std::exchange(stands_still_, true)) {
+    std::shift_left(state.standstills.begin(), state.standstills.end(), 1);
+    state.standstills.back() = {};
+  }
+  state.standstills.back() = {wall_clock(), state.standstills.back().length_ns + length.count()};
+  if (!leaves_standstills_out()) return;
+  clock_zero_ += length;
+  state.left_out_ns += length.count();
+  state.has_untold_standstill = state.kernel.heap_start != 0 ? 1 : 0;
+  if (state.sleep_until_ns != 0 && state.sleep_counts_standstills != 0)
+    state.sleep_until_ns = std::max<int64_t>(state.sleep_until_ns - length.count(), 1);
+}
+
+int64_t Guest::stood_still_since(int64_t wall_ns, bool on_monotonic_clock) const {
+  if (on_monotonic_clock && leaves_standstills_out()) return 0;
   int64_t sum = 0;
   for (const Standstill& each : state.standstills) sum += each.ended_ns > wall_ns ? each.length_ns : 0;
   return sum;
@@ -162,6 +198,7 @@ void Guest::trim() {
 void Guest::cut(bool last) {
   const OwingFrame owing = read_owing(*this);
   if (link.take_want_of_list() || last) send_owed_list(*this);
+  note_standstill(host_now());
   state.monotonic_ns = clock();
   state.wall_ns = wall_clock();
   link.send_patch([&](char* out) {

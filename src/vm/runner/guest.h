@@ -23,11 +23,15 @@ class Guest {
     return clock > INT64_MAX / 2 ? Time::max() : std::max(clock_zero_ + Duration(clock), Time(1ns));
   }
 
+  // The same for the guest itself, which must never see it go back.
+  int64_t read_clock();
+
   // Any time that is not spent in one of these two ways is a standstill. A guest is let run many times a
-  // second.
+  // second. The monotonic clock leaves a long one out, as Linux's does a suspension.
   void note_let_run(Time now);
-  void note_slept_until(Time time) { active_until_ = std::max(active_until_, time); }
-  int64_t stood_still_since(int64_t wall_ns) const;
+  void note_slept_until(Time time);
+  void note_standstill(Time now);  // If there is one.
+  int64_t stood_still_since(int64_t wall_ns, bool on_monotonic_clock) const;
 
   // Writes a line of the runner's own to the console.
   [[gnu::format(printf, 2, 3)]] void note(const char* format, ...);
@@ -51,6 +55,7 @@ class Guest {
 
  private:
   void show_vitals(const OwingFrame& owing);
+  bool leaves_standstills_out() const;
 
   StatePage state_page_;
   StatePage saved_state_;  // As of the last cut.
@@ -58,6 +63,7 @@ class Guest {
   const Image disk_image_{Space::disk};
   Time clock_zero_;
   Time active_until_;
+  bool stands_still_ = false;  // The latest standstill may still grow.
   AddressSpace space_;
 
  public:

@@ -99,6 +99,7 @@ void KernelHost::check_turn() {
   if (!thread_running()) return;
   if (guest_.inputs.has(state_.limits.stop_for_input)) return stop_thread(Stop::input);
   if (guest_.pieces.tell_news()) return stop_thread(Stop::pieces);
+  if (std::exchange(guest_.state.has_untold_standstill, 0) != 0) return stop_thread(Stop::stood_still);
   if (state_.limits.deadline != kNever && guest_.clock() >= state_.limits.deadline)
     stop_thread(Stop::deadline);
 }
@@ -179,7 +180,10 @@ bool KernelHost::serve_call() {
       return true;
     case KernelCall::idle:
       idle(static_cast<int64_t>(a), b);
-      result = guest_.pieces.tell_news() ? kHasPieces : guest_.inputs.has(b) ? 1 : 0;
+      result = std::exchange(guest_.state.has_untold_standstill, 0) != 0 ? kStoodStill
+               : guest_.pieces.tell_news()                               ? kHasPieces
+               : guest_.inputs.has(b)                                    ? 1
+                                                                         : 0;
       break;
     case KernelCall::take_piece:
       result = take_piece(a, b, guest_.registers.rcx != 0);
@@ -258,7 +262,7 @@ bool KernelHost::serve_call() {
       result = raise_format(kForkedImageFormat, channel().control.allows_copy_on_write != 0);
       break;
     case KernelCall::stood_still_since:
-      result = guest_.stood_still_since(static_cast<int64_t>(a));
+      result = guest_.stood_still_since(static_cast<int64_t>(a), b != 0);
       break;
     case KernelCall::set_kind:
       result = set_kind(pages_of(a, b), guest_.registers.rcx);

@@ -23,6 +23,7 @@ constexpr int kServingTurn = 6;
 constexpr int kServicesTurn = 16;
 constexpr size_t kHotPagesForEachNew = 4;
 constexpr Duration kTrimAfter = 1s;
+constexpr Duration kLongestRun = 250ms;  // So that a guest which only computes does not seem to stand still.
 // Enough for any one instruction.
 constexpr size_t kLeastEpochPages = 8;
 // Pages that hardly change cost few bytes, so an epoch takes more of them: each epoch costs a round trip.
@@ -131,16 +132,19 @@ Pace Scheduler::look_around(Time now) {
   return pace;
 }
 
-void Scheduler::wait(int64_t deadline, uint32_t inputs) {
+void Scheduler::wait(const int64_t& deadline, uint32_t inputs) {
   DaemonLink& link = guest_.link;
-  const Time until = guest_.host_time(deadline);
   for (;;) {
     Cpu::take_interrupt();
     const uint32_t seen = link.updates();
+    const Time last_lapse = link.lapsed_at();
     if (link.finishing()) cut_last();
     const Time now = host_now();
+    guest_.note_standstill(now);
+    const Time until = guest_.host_time(deadline);
     const Pace pace = look_around(now);
-    const bool parked = now < until && !guest_.inputs.has(inputs) && !guest_.pieces.are_news();
+    const bool parked = now < until && !guest_.inputs.has(inputs) && !guest_.pieces.are_news() &&
+                        guest_.state.has_untold_standstill == 0;
     if (parked && inputs != kNoInput && !may_have_queue()) unanswered_ = 0;
     if (parked) guest_.note_asleep((inputs & (kAnyEvent | kRequests)) != 0, deadline);
     const bool full = epoch_full();
@@ -167,7 +171,9 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     wake = std::min(wake, guest_.memory.preloading_due());
     if (parked) {
       reasons |= inputs != kNoInput ? kWakeInput : kWakeNothing;
-      wake = std::min({wake, until, chores_due()});
+      const bool is_leased = now < link.lease();
+      reasons |= is_leased ? kWakeNothing : kWakeLease;
+      wake = std::min({wake, is_leased ? until : Time::max(), chores_due()});
     } else if (now >= link.lease()) {
       reasons |= kWakeLease;
     } else if (full || guest_.disk.full() || link.awaits_reply_room()) {
@@ -185,7 +191,10 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     if (parked) {
       const Time woke = std::min(host_now(), until);
       link.wakes(woke);
-      guest_.note_slept_until(woke);
+      // Without a lease, nothing could have woken it. The daemon notes a lapse before it renews the lease.
+      const Time lease = link.lease();
+      const Time lapse = link.lapsed_at();
+      guest_.note_slept_until(std::min(woke, lapse != last_lapse ? lapse : lease));
     }
     if (dozing) {
       const Duration slept = host_now() - now;
@@ -209,7 +218,7 @@ void Scheduler::let_run(Time now, Time wake) {
     const auto room = static_cast<int64_t>(epoch_limit()) - static_cast<int64_t>(epoch_size());
     wake = std::min(wake, now + std::max(room * kFastestPage, kLinger));
   }
-  guest_.cpu.interrupt_by(std::min({wake, turn_deadline(), guest_.link.lease()}), now);
+  guest_.cpu.interrupt_by(std::min({wake, turn_deadline(), guest_.link.lease(), now + kLongestRun}), now);
 }
 
 void Scheduler::cut(Time now) {

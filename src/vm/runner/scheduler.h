@@ -30,7 +30,8 @@ class Scheduler {
   // Returns when the guest may take another step. Nearly free when there is nothing to do.
   void yield();
   // The same, once the guest's clock has reached `deadline` or there is an input of these InputKinds.
-  void wait(int64_t deadline, uint32_t inputs);
+  // A standstill may change the deadline meanwhile.
+  void wait(const int64_t& deadline, uint32_t inputs);
   // The guest has looked for an input and found none, so no more output is likely to follow.
   void hurry();
   // The kernel has just let a thread run, whose limits now count too.

@@ -263,9 +263,14 @@ std::optional<int64_t> SystemCalls::read_clock(uint64_t clock) const {
     case CLOCK_REALTIME_ALARM:
     case CLOCK_TAI:
       return wall_clock();
+    case CLOCK_BOOTTIME:
+    case CLOCK_BOOTTIME_ALARM: {
+      const int64_t monotonic = guest_.read_clock();  // This may add to what is left out.
+      return monotonic + guest_.state.left_out_ns;
+    }
     default:  // A negative id names the CPU time of a process or thread.
       if (static_cast<clockid_t>(clock) > CLOCK_BOOTTIME_ALARM) return std::nullopt;
-      return guest_.clock();
+      return guest_.read_clock();
   }
 }
 
@@ -279,6 +284,8 @@ int64_t SystemCalls::sleep(uint64_t clock, uint64_t flags, uint64_t address) {
     int64_t duration = std::min(time->tv_sec, INT64_MAX / 2 / kSecond) * kSecond + time->tv_nsec;
     if ((flags & TIMER_ABSTIME) != 0) duration -= *now;
     deadline = guest_.clock() + std::max<int64_t>(duration, 1);
+    guest_.state.sleep_counts_standstills =
+        counts_standstills(static_cast<clockid_t>(clock), (flags & TIMER_ABSTIME) != 0) ? 1 : 0;
   }
   scheduler_.wait(deadline, kNoInput);
   deadline = 0;
