@@ -17,7 +17,8 @@ void add_if_relinked(Listing& links, const Item* last, const Links& before, cons
                      const Links& after) {
   const uint64_t group = group_of(after, item.path);
   const bool stays = last != nullptr && last->hash == item.hash;
-  if (stays ? group != group_of(before, item.path) : after.contains(item.path))
+  if (stays ? group != group_of(before, item.path)
+            : after.contains(item.path) || (last == nullptr && before.contains(item.path)))
     (links[item.path] = item).size = group;
 }
 
@@ -40,6 +41,10 @@ Links in_groups(const Links& numbered) {
   return links;
 }
 
+bool ReleaseStore::knows_links_of(const std::string& name) {
+  return own(std::string(kLinksPrefix) + name).inode != 0;
+}
+
 Links ReleaseStore::links_of(const std::string& name) {
   Links links;
   each_pair(own(std::string(kLinksPrefix) + name).inode, 0,
@@ -48,7 +53,7 @@ Links ReleaseStore::links_of(const std::string& name) {
 }
 
 void ReleaseStore::write_links(const std::string& name, const Links& links) {
-  if (links == links_of(name)) return;
+  if (knows_links_of(name) && links == links_of(name)) return;
   Listing items;
   for (const auto& [path, group] : links) items[path] = {.path = path, .size = group};
   write_items(std::string(kLinksPrefix) + name, items);

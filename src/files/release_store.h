@@ -6,7 +6,8 @@
 //   links-NAME     the hard links that its roots had
 //   spent          the keys of the files that the guest has removed, from any release that it ever had, and
 //                  other keys for those that it had changed when they gave way. A disk that began with
-//                  no listing also has one for each folder that it had when it got one
+//                  no listing also has one for each folder that it had when it got one. Others name the hard
+//                  links that an earlier Keel may have laid, or that a root has dropped
 //   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
 //   reserve        blocks for going back on a disk that the guest has filled
 //
@@ -82,6 +83,7 @@ class ReleaseStore {
   // Undoes those changes in `listing`. False if there were none.
   bool restore_shipped(const std::string& name, Listing& listing);
 
+  bool knows_links_of(const std::string& name);  // An earlier Keel recorded none.
   Links links_of(const std::string& name);
   void write_links(const std::string& name, const Links& links);
   // How many names a switch between two such releases would join or part.

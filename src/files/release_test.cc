@@ -725,23 +725,103 @@ TEST(Release, TheGuestsOwnHardLinksAndModesStay) {
   }
 }
 
+void forget_links_and_add_a_log(Vm& vm) {
+  vm.as_guest([&](Volume& volume) {
+    const Inode hidden = volume.hidden_folder();
+    volume.remove({hidden, "links-" + vm.current, volume.find(hidden, "links-" + vm.current)});
+  });
+  vm.write("/books/log", "row");
+}
+
 TEST(Release, AnEarlierKeelsHardLinksArePartedWhereTheGuestCannotHaveMadeThem) {
-  const auto names_after_parting = [](bool guest_sets_its_mode) {
-    Vm vm{{"books/a", "head"}, {"books/b", "books/a", 0}};
-    vm.as_guest([&](Volume& volume) {
-      const Inode hidden = volume.hidden_folder();
-      volume.remove({hidden, "links-" + vm.current, volume.find(hidden, "links-" + vm.current)});
-    });
-    vm.write("/books/log", "row");
-    if (guest_sets_its_mode)
-      vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/books/a").inode, {S_IFREG | 0400}); });
-    EXPECT_EQ(vm.give({{"books/a", "head"}, {"books/b", "head"}}), "");
-    return vm.status("/books/a").st_nlink;
+  Vm vm{{"books/a", "head"}, {"books/b", "books/a", 0}};
+  forget_links_and_add_a_log(vm);
+  EXPECT_EQ(vm.give({{"books/a", "head"}, {"books/b", "head"}}), "");
+  EXPECT_EQ(vm.status("/books/a").st_nlink, 1);
+}
+
+TEST(Release, ARootMustSayWhatBecomesOfAHardLinkThatEitherMayHaveMade) {
+  const std::vector<TarEntry> linked{{"books/a", "head"}, {"books/b", "books/a", 0}};
+  const std::vector<TarEntry> apart{{"books/a", "head"}, {"books/b", "head"}};
+  for (const bool overwrites : {false, true}) {
+    Vm vm(linked, Vm::Maker::now);
+    forget_links_and_add_a_log(vm);
+    vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/books/a").inode, {S_IFREG | 0400}); });
+    for (const char* code : {"1", "2", "3"}) {
+      EXPECT_THAT(vm.give(apart), HasSubstr("/books/a, /books/b"));
+      ASSERT_EQ(vm.give({{"code", code}}), "");
+    }
+    RootOptions options;
+    if (overwrites) {
+      options.overwrite = {"/books/b"};
+    } else {
+      ASSERT_EQ(vm.give(linked), "");
+      EXPECT_EQ(vm.status("/books/a").st_nlink, 2);
+    }
+    ASSERT_EQ(vm.give(apart, options), "");
+    EXPECT_NE(vm.status("/books/a").st_ino, vm.status("/books/b").st_ino);
+    vm.go_back();
+    EXPECT_EQ(vm.status("/books/a").st_ino, vm.status("/books/b").st_ino);
+  }
+}
+
+TEST(Release, AWrittenLinkWhoseNameWasDroppedIsPartedWhenThatReturnsAsAFile) {
+  for (const bool by_going_back : {false, true}) {
+    Vm vm{{"a", "head"}};
+    ASSERT_EQ(vm.give({{"a", "head"}, {"b", "a", 0}}), "");
+    vm.write("/a", "rows");
+    if (by_going_back) vm.go_back();
+    for (const char* code : {"1", "2"})
+      ASSERT_EQ(vm.give({{"a", "head"}, {"code", code}}, {.whole = true}), "");
+    EXPECT_EQ(vm.status("/a").st_ino, vm.status("/b").st_ino);
+    ASSERT_EQ(vm.give({{"a", "head"}, {"b", "head"}}), "");
+    vm.write("/a", "more rows");
+    EXPECT_EQ(contents(vm.disk, "/b"), "rows");
+  }
+}
+
+TEST(Release, HardLinksFollowRootsThatDropNamesAndBringThemBack) {
+  // Each name, with the first that its file has.
+  const auto first_names = [](Vm& vm) {
+    Files found;
+    std::map<ino_t, std::string> first;
+    for (const auto& [path, content] : vm.files())
+      found[path] = first.try_emplace(vm.status(path).st_ino, path).first->second + content;
+    return found;
   };
-  EXPECT_EQ(names_after_parting(false), 1);
-  // An open bug: nothing tells this link from one of the guest's.
-  const nlink_t names = names_after_parting(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, 1), "names");
+  for (unsigned seed = 0; seed < 30 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    std::string story;
+    const auto draw = [&] {
+      std::vector<TarEntry> root;
+      std::vector<std::string> files;
+      for (const char* name : {"a", "b", "c"}) {
+        const unsigned kind = random() % 6;
+        if (kind == 0) continue;
+        if (kind < 3 && !files.empty()) {
+          root.push_back({name, files[random() % files.size()], 0});
+        } else {
+          root.push_back({files.emplace_back(name), kind == 3 ? "other" : "head"});
+        }
+        story += fmt::format("{}={} ", name, root.back().content);
+      }
+      story += "| ";
+      return root;
+    };
+    Vm vm(draw(), Vm::Maker::now, 2 * MiB);
+    std::map<std::string, Files> expected{{vm.current, first_names(vm)}};
+    for (int step = 0; step < 6; ++step) {
+      const std::vector<TarEntry> root = draw();
+      Vm fresh(root, Vm::Maker::now, 2 * MiB);
+      ASSERT_EQ(vm.give(root, {.whole = true}), "") << story;
+      ASSERT_EQ(first_names(vm), expected[vm.current] = first_names(fresh)) << story;
+      while (random() % 2 == 0) {
+        vm.go_back();
+        story += "back | ";
+        ASSERT_EQ(first_names(vm), expected[vm.current]) << story;
+      }
+    }
+  }
 }
 
 TEST(Release, TheGuestsModeOnAnEarlierKeelsDisk) {

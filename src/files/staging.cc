@@ -31,6 +31,12 @@ uint64_t folder_key(const std::string& path, Past past) {
   return hash64(past == Past::whole ? "whole" : "unknown", hash64(path));
 }
 
+// For a name of a hard link that either an earlier Keel or the guest has made.
+uint64_t unclear_link_key(const std::string& path) { return hash64("unclear link", hash64(path)); }
+
+// For a name of a root's hard link that the next root lacked. It stays if the guest has written the file.
+uint64_t dropped_link_key(const std::string& path) { return hash64("dropped link", hash64(path)); }
+
 class Staging {
  public:
   Staging(Volume& volume, const Errand& errand, const Parcel& parcel,
@@ -41,6 +47,8 @@ class Staging {
     observe();
     write_base();
     list_next();
+    if (errand.ask != Ask::contents) settle_unclear_links();
+    recall_dropped_links();
     list_next_links();
     if (errand.ask == Ask::contents) return;  // The guest's data is no part of those.
     refuse_what_may_be_spent();
@@ -123,7 +131,69 @@ class Staging {
 
   // A root's hard link matches none of the sender's items, so that the parcel says whether it is to stay one.
   uint64_t fingerprint_for_sender(const Item& item) const {
-    return base_links_.contains(item.path) ? ~item.fingerprint() : item.fingerprint();
+    return base_links_.contains(item.path) || is_unclear_link(item.path) ? ~item.fingerprint()
+                                                                         : item.fingerprint();
+  }
+
+  bool is_unclear_link(const std::string& path) const { return spent_.contains(unclear_link_key(path)); }
+
+  // To part the guest's link would split its data, and to keep a root's would mix two files. So a root that
+  // has them apart must say so.
+  void settle_unclear_links() {
+    Links unclear = linked_;
+    std::erase_if(unclear, [this](const auto& link) { return !is_unclear_link(link.first); });
+    Links named;
+    std::map<Inode, std::string> first_names;  // Of each file's counterpart in the root.
+    std::set<Inode> parted;
+    for (const auto& [path, file] : unclear) {
+      if (!next_.contains(path) || has_new_content(next_[path])) continue;
+      const NewItem* given = given_.contains(path) ? given_[path] : nullptr;
+      const std::string first = given == nullptr         ? ""
+                                : given->same_as.empty() ? given->item.path
+                                                         : given->same_as;
+      if (first_names.try_emplace(file, first).first->second != first) parted.insert(file);
+    }
+    std::set<Inode> settled;
+    for (const auto& [path, file] : unclear) {
+      if (given_.contains(path) && !has_new_content(next_[path]) &&
+          (!parted.contains(file) || std::ranges::count(parcel_.overwrite, given_[path]->item.path) > 0))
+        settled.insert(file);
+    }
+    std::vector<std::string> paths;
+    for (const auto& [path, file] : unclear) {
+      if (settled.contains(file)) {
+        named[path] = file;
+        spent_.erase(unclear_link_key(path));
+      } else if (parted.contains(file)) {
+        paths.push_back(path);
+      }
+    }
+    base_links_.merge(in_groups(named));
+    if (paths.empty()) return;
+    throw Rejection{
+        "the root has separate files at " + some_of(paths) +
+        ", which are hard links on the VM's disk. An earlier Keel did not record whether a root or the guest "
+        "made them. Link them in the root to keep that, or name one to overwrite to part them"};
+  }
+
+  // A name that returns is the roots' link again, so that this one can part it.
+  void recall_dropped_links() {
+    for (const auto& [path, group] : errand_.previous ? store_.links_of(*errand_.previous) : Links()) {
+      if (!base_.contains(path) && has_other_names(at(path).inode)) spent_.insert(dropped_link_key(path));
+    }
+    for (const auto& [path, group] : base_links_) {
+      if (!next_.contains(path)) spent_.insert(dropped_link_key(path));
+    }
+    std::set<Inode> files;
+    for (const auto& [path, given] : given_) {
+      if (!base_.contains(path) && spent_.contains(dropped_link_key(path)) && has_other_names(at(path).inode))
+        files.insert(linked_[path] = at(path).inode);
+    }
+    if (files.empty()) return;
+    for (const auto& [path, file] : linked_) {
+      if (files.contains(file)) base_links_[path] = file;
+    }
+    base_links_ = in_groups(base_links_);
   }
 
   void list_next_links() {
@@ -207,7 +277,13 @@ class Staging {
     spent_ = store_.spent(base_);
     if (std::erase_if(base_, is_displaced) > 0) base_changed_ = true;
     base_links_ = store_.links_of(errand_.current);
-    if (base_links_.empty()) base_links_ = surely_shipped(std::move(linked));
+    if (!store_.knows_links_of(errand_.current)) {
+      base_links_ = surely_shipped(linked);
+      for (const auto& [path, group] : unlisted ? Links() : in_groups(linked)) {
+        if (!base_links_.contains(path)) spent_.insert(unclear_link_key(path));
+      }
+    }
+    linked_ = std::move(linked);
   }
 
   // An earlier Keel recorded no links. The guest has added no name to a folder that still has its stamp, nor
@@ -558,6 +634,7 @@ class Staging {
   Listing base_;  // The current release.
   bool base_changed_ = false;
   Links base_links_;
+  Links linked_;                             // Its paths whose files now have other names, with their inodes.
   std::map<Inode, uint64_t> claimed_;        // Their stamps, yet to be set.
   std::map<uint64_t, std::string> by_hash_;  // A path at which the current release has each content.
   Listing shipped_;                          // See ReleaseStore::write_shipped.
