@@ -149,3 +149,15 @@ def test_a_record_that_its_vms_have_outlived_is_void(c, declare):  # noqa: F811
     assert c.keel("apply", abort=True) == {"aborted": False, "returned": []}
     c.keel("apply", declare("warms up", count=1), yes=True, watch=0)
     assert rollouts(c)["rollouts"] == []
+
+
+def test_so_is_one_of_a_rollout_that_has_gone_back(c, declare):  # noqa: F811
+    c.keel("apply", declare(count=1), watch=0)
+    kill_apply_at_its_first_vm(c, declare("harmless", count=1))
+    [record] = rollouts(c)["rollouts"]
+    assert abort(c) == ["shop-1"]
+    # As it was just before it was erased.
+    stored = rollouts(c)
+    stored["rollouts"] = [record | {"state": "aborting", "revision": stored["last_revision"]}]
+    assert c.call("PUT", f"/v1/rollouts?as_of={stored['as_of']}", json.dumps(stored).encode()).status == 200
+    c.keel("apply", declare("warms up", count=1), yes=True, watch=0)

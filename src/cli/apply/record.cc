@@ -49,9 +49,9 @@ Result<Rollouts> read_stored(ApiClient& api) {
   });
 }
 
-// A VM hears of a revision only after the record has it. So if one has heard of a later one, the lease
-// store's files have been put back, and the record is void. The VMs' marks show whether its rollout had
-// ended.
+// A VM hears of a revision only after the record has it, or as the record goes. So if one has heard of a
+// later one, that was cut short or the lease store's files have been put back, and the record is void. The
+// VMs' marks show whether its rollout had ended.
 Result<Rollouts> read_valid(ApiClient& api) {
   Result<Rollouts> rollouts = read_stored(api);
   if (!rollouts || std::ranges::all_of(rollouts->all, &Names::empty, &RolloutRecord::vms)) return rollouts;
@@ -237,6 +237,13 @@ Result<> Claim::unmark() {
 
 Result<> Claim::erase() {
   if (gave_way_) return {};
+  // One that is not committed would be in the next file's way, if the lease store's files were put back. One
+  // VM can show that it is void. If that is silent, the record must go all the same.
+  for (const std::string& vm : record_.state == committed ? Names() : record_.vms) {
+    const Result<Json> told =
+        crew_.api().json("POST", fmt::format("{}/rollout?revision={}", vm_target(vm), record_.revision + 1));
+    if (told || told.error().code != Errc::not_found) break;
+  }
   return change_rollouts(crew_, [this](Rollouts& rollouts) {
     std::erase_if(rollouts.all, [this](const RolloutRecord& each) { return each.driver == record_.driver; });
     return Result<>();
