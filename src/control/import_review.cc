@@ -13,6 +13,7 @@ namespace keel {
 namespace {
 
 constexpr Duration kSurveyWait = 1s;
+constexpr int kAnnouncements = 5;  // Any may be lost.
 constexpr Generation kAnyGeneration{UINT64_MAX};
 constexpr const char* kLeaseStore = "the lease store";
 
@@ -254,7 +255,7 @@ class Review : public std::enable_shared_from_this<Review> {
   void services_answered() {
     if (trouble_) return decide();
     if (!origin_.end) return replacing() ? replace_original() : decide();
-    original_.fate == Fate::present ? close_original() : decide();
+    original_.fate == Fate::present ? close_original() : note_originals();
   }
 
   // Its fences stop only its swaps. Clients and other VMs still find it under its name, and whatever it
@@ -267,8 +268,45 @@ class Review : public std::enable_shared_from_this<Review> {
     };
     node_.change_goal(origin_.name, close, [this, self = shared_from_this()](const Result<VmRecord>& closed) {
       if (!closed && closed.error().code != Errc::not_found) trouble_ = {kLeaseStore, closed.error().message};
+      trouble_ ? decide() : note_originals();
+    });
+  }
+
+  // The lease store may be restored before the original's hosts have heard of its end, and likewise those of
+  // an earlier VM of the line. So the copy's replicas keep the word, for the rebuild.
+  void note_originals(int tries = kAnnouncements) {
+    std::vector<VmId> originals = ancestors_.sole;
+    if (original_.fate != Fate::ended) originals.push_back(origin_.id);
+    if (originals.empty()) return decide();
+    const auto add = [id = request_.copy.id, originals](const VmRecord& record) -> Result<Goal> {
+      if (record.id != id) return fail(Errc::not_found, "{} was deleted", record.name);
+      Goal goal = record.goal;
+      goal.add_originals(originals);
+      return goal;
+    };
+    node_.change_goal(name(), add, [this, self = shared_from_this(), tries](const Result<VmRecord>& noted) {
+      if (noted) return confirm_originals(*noted, tries - 1);
+      trouble_ = {kLeaseStore, noted.error().message};
       decide();
     });
+  }
+
+  // A replica that has them stores them before the checkpoint that frees the copy.
+  void confirm_originals(const VmRecord& copy, int tries_left) {
+    const auto answered = [this, self = shared_from_this(), copy, tries_left](const auto& reports) {
+      const auto has_them = [&](const Member& member) {
+        return reports.contains(member.host) &&
+               std::ranges::any_of(reports.at(member.host).replicas, [&](const ReplicaStatus& replica) {
+                 const auto is_kept = [&](VmId vm) { return std::ranges::count(replica.originals, vm) > 0; };
+                 return replica.id == member.replica && std::ranges::all_of(copy.goal.originals, is_kept);
+               });
+      };
+      if (2 * std::ranges::count_if(copy.members, has_them) > std::ssize(copy.members)) return decide();
+      if (tries_left > 0) return note_originals(tries_left);
+      done_(fail(Errc::unavailable, "{} is held: too few of its replicas answer", name()));
+    };
+    // An older host keeps none.
+    node_.level() < kEighthLevel ? decide() : node_.survey(copy.hosts(), name(), kSurveyWait, answered);
   }
 
   // A fence cannot be undone, so it comes last: every service has answered, and the copy must be whole on

@@ -161,8 +161,18 @@ struct Planner {
   const std::map<HostId, std::string>& racks;
   const std::map<HostId, HostReport>& reports;
   const RebuildOptions& options;
-  std::set<HostId> empty;  // Hosts with no replica at all, whose disks may have been replaced.
+  std::set<HostId> empty;              // Hosts with no replica at all, whose disks may have been replaced.
+  std::map<VmId, std::string> copies;  // By the originals whose place they have taken.
   RebuildPlan plan;
+
+  void note_originals(const std::string& name, const Traces& traces) {
+    for (const VmRecord& record : traces.records) {
+      for (const VmId original : record.goal.originals) copies.emplace(original, name);
+    }
+    for (const Found& each : traces.replicas) {
+      for (const VmId original : each.replica->originals) copies.emplace(original, name);
+    }
+  }
 
   Result<> add(const std::string& name, Traces traces) {
     traces.record = latest_of(traces.records);
@@ -212,6 +222,10 @@ struct Planner {
     record.goal.labels = latest_labels(known ? &*old : nullptr, traces.witnesses);
     if (known) record.goal.prefer_site = old->goal.prefer_site;
     if (known) record.goal.replaced_by = old->goal.replaced_by;
+    if (record.goal.replaced_by.empty() && copies.contains(record.id))
+      record.goal.replaced_by = copies.at(record.id);
+    if (known) record.goal.originals = old->goal.originals;
+    for (const Found& each : traces.witnesses) record.goal.add_originals(each.replica->originals);
     // It may have grown since that record, and since some of the replicas last heard.
     for (const Found& each : traces.replicas) record.sizes = larger_of(record.sizes, each.replica->sizes);
     record.members.clear();
@@ -293,6 +307,7 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, std::map<Host
   // Each earlier rebuild may have raised the generation of a VM that only a lost host still has.
   for (const auto& [host, report] : reports)
     planner.plan.floor = std::max(planner.plan.floor, Generation{report.era.value * kGenerationLeap});
+  for (const auto& [name, traces] : names) planner.note_originals(name, traces);
   for (auto& [name, traces] : names) {
     if (const Result<> added = planner.add(name, std::move(traces)); !added) return pass_on(added);
   }

@@ -8,8 +8,12 @@ Found by a tester (a model), as what [an earlier fix](a-replaced-original-took-c
 
 **Fix.** The original's primary copies the note into the VM's replicated state, and obeys either. The note is kept under the VM's id, so no copy inherits it.
 
-**Cost, and what is left.** One checkpoint. The note is still lost if etcd forgets it before any primary of the original has committed it, as when the original is without a quorum from the replacement until the restore.
+That left an original whose hosts were down from the replacement until the restore, as a tester (a model) showed. One that was deleted meanwhile came back too.
+Only the copy's hosts are sure to be up, so the copy's goal now lists its originals, and its replicas store that list beside their votes. The review frees the copy once a majority have it.
+A rebuild closes every VM that any replica or record lists. The list includes the earlier VMs of the line, so it outlasts the deletion of a copy in between.
 
-**Test.** `test_a_replaced_original_stays_closed_through_a_rebuild`.
+Having the copy's primary write the note again after a rebuild was rejected: the original could take requests first.
 
-A tester (a model) has since shown what is left, with an original whose hosts were down when it was replaced. tests/test_open_originals.py is expected to fail.
+**Cost.** One checkpoint of the original. The review takes one more write of etcd and one survey, which waits 1 s if a host of the copy is down. Replicas of 0.5.0 keep no list, so below level 8 the review does not wait for them.
+
+**Tests.** `test_a_replaced_original_stays_closed_through_a_rebuild` and `test_an_original_that_was_replaced_while_paused_stays_closed_through_a_rebuild`.

@@ -307,6 +307,7 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
     if (name == only_vm) report.dropped.push_back(replica);
   }
   report.life = context.life;
+  report.lost_records = context.lost_records;
   report.calling_for = context.left_calls.vms();
   context.ports.observer.add_to(report);
   return report;

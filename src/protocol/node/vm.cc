@@ -49,7 +49,10 @@ bool Vm::holder_silent() const {
 }
 
 void Vm::tick() {
-  if (const VmRecord* known = record()) replica_.grow_to(known->sizes);
+  if (const VmRecord* known = record()) {
+    replica_.grow_to(known->sizes);
+    replica_.note_originals(known->goal);
+  }
   if (source_ && (context_.now() - source_->asked_at > timing::kLease || source_->whole != replica_.whole()))
     source_.reset();
   if (source_) {

@@ -49,6 +49,7 @@ struct ReplicaMeta {
   std::vector<Seat> members;  // Under the roster of `seating`. Empty if an older release stored that.
   // Damage took records that the disk had acknowledged, so the replica may have held more than it shows.
   bool end_unknown = false;
+  std::vector<VmId> originals;  // As in the VM's goal. A restored lease store may lack them.
 
   bool operator==(const ReplicaMeta&) const = default;
 };

@@ -31,6 +31,7 @@ Goal take_goal(json& in) {
   goal.labels = take_or(in, "labels", json::object()).get<Labels>();
   goal.prefer_site = take_or(in, "prefer_site", "");
   goal.replaced_by = take_or(in, "replaced_by", "");
+  for (const json& vm : take_or(in, "originals", {})) goal.originals.push_back({from_hex(vm)});
   return goal;
 }
 
@@ -72,6 +73,12 @@ void Goal::keep_stand_in() {
   std::vector<HostId> wanted = hosts;
   std::ranges::replace(wanted, stand_in->seat, stand_in->host);
   set_hosts(std::move(wanted));
+}
+
+void Goal::add_originals(const std::vector<VmId>& more) {
+  for (const VmId vm : more) {
+    if (std::ranges::count(originals, vm) == 0) originals.push_back(vm);
+  }
 }
 
 Result<> check_labels(const Labels& labels) {
@@ -179,6 +186,7 @@ std::string encode_record(const VmRecord& record) {
   if (!record.goal.labels.empty()) goal["labels"] = record.goal.labels;
   if (!record.goal.prefer_site.empty()) goal["prefer_site"] = record.goal.prefer_site;
   if (!record.goal.replaced_by.empty()) goal["replaced_by"] = record.goal.replaced_by;
+  for (const VmId vm : record.goal.originals) goal["originals"].push_back(to_hex(vm.value));
   json known{{"format", kFormat},
              {"name", record.name},
              {"id", to_hex(record.id.value)},

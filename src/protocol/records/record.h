@@ -57,10 +57,14 @@ struct Goal {
   Labels labels;                  // Only for operators to choose VMs by.
   std::string prefer_site;        // Where the controller keeps the primary while it can. Empty for anywhere.
   std::string replaced_by;  // The copy that has taken its place for good, so that it takes no more requests.
+  // The VMs whose place this copy has taken. Their own hosts may never have heard, so its replicas store
+  // this.
+  std::vector<VmId> originals;
 
   // Spares suit only the hosts that they were chosen for, so this drops them if the hosts differ.
   void set_hosts(std::vector<HostId> wanted);
   void keep_stand_in();  // It replaces the host that it stands in for.
+  void add_originals(const std::vector<VmId>& more);
 
   bool operator==(const Goal&) const = default;
 };

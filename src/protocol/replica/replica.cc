@@ -68,7 +68,17 @@ void Replica::grow_to(ImageSizes sizes) {
   save();
 }
 
+void Replica::note_originals(const Goal& goal) {
+  if (goal.originals.empty() || !meta_.promised || !votes()) return;
+  const size_t before = meta_.originals.size();
+  for (const VmId vm : goal.originals) {
+    if (std::ranges::count(meta_.originals, vm) == 0) meta_.originals.push_back(vm);
+  }
+  if (meta_.originals.size() > before) save();
+}
+
 void Replica::note_goal(const VmRecord& record) {
+  note_originals(record.goal);
   const RunChange change{record.generation, record.revision, !record.goal.run};
   if (change.stopped == meta_.run_change.stopped || change < meta_.run_change || !meta_.promised || !votes())
     return;
@@ -205,6 +215,7 @@ ReplicaStatus Replica::status() const {
   status.lost_commit = lost_commit_;
   status.end_unknown = meta_.end_unknown;
   status.votes = votes();
+  status.originals = meta_.originals;
   return status;
 }
 

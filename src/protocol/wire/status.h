@@ -194,6 +194,7 @@ struct ReplicaStatus {
   std::optional<KeptLabels> labels;  // Unless its host has a record of the VM that is as new.
   bool end_unknown = false;          // It may have held more than it vouches for.
   bool votes = true;                 // Otherwise it drops every request in silence.
+  std::vector<VmId> originals;       // As in the VM's goal.
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };
@@ -240,6 +241,7 @@ struct HostReport {
   std::vector<OutletReach> outlets;
   bool lacks_lease_store = false;
   std::vector<std::string> calling_for;  // VMs that have left it, and have yet to hear how its calls ended.
+  bool lost_records = false;             // Damage may have taken all trace of a replica.
 
   std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
   bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }

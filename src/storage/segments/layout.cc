@@ -76,7 +76,7 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 
 void set(stored::Record& to, const MetaRecord& record) {
   const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost, mendable,
-               run_change, members, end_unknown] = record.meta;
+               run_change, members, end_unknown, originals] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -92,6 +92,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_log_lost(log_lost);
   meta.set_mendable(mendable);
   meta.set_end_unknown(end_unknown);
+  for (const VmId original : originals) meta.add_originals(original.value);
   meta.set_run_change_generation(run_change.generation.value);
   meta.set_run_change_revision(run_change.revision);
   meta.set_stopped(run_change.stopped);
@@ -140,6 +141,8 @@ Seating seating_of(const stored::Record::Seating& stored) {
 }
 
 MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
+  std::vector<VmId> originals;
+  for (const uint64_t original : meta.originals()) originals.push_back({original});
   return {{vm,
            meta.name(),
            {meta.memory_pages(), meta.disk_pages(), meta.key_pages()},
@@ -153,7 +156,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            meta.mendable(),
            {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()},
            seats_of(meta.members()),
-           meta.end_unknown()},
+           meta.end_unknown(),
+           std::move(originals)},
           meta.key()};
 }
 
