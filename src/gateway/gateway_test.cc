@@ -23,10 +23,12 @@ class CourierTest : public testing::Test {
 
   Time now_;
   bool has_left_ = false;
+  Courier::HasLeft is_given_up_;  // The latest try.
   std::vector<Submission> sent_;
   std::deque<Callback<std::string>> answers_;
   std::vector<Delivery> delivered_;
-  Courier courier_{{[this](Submission submission, Callback<std::string> done, const Courier::HasLeft&) {
+  Courier courier_{{[this](Submission submission, Callback<std::string> done, Courier::HasLeft is_given_up) {
+                      is_given_up_ = std::move(is_given_up);
                       sent_.push_back(std::move(submission));
                       answers_.push_back(std::move(done));
                     },
@@ -36,6 +38,14 @@ class CourierTest : public testing::Test {
                    BootId{0xabc},
                    100};
 };
+
+TEST_F(CourierTest, GivesUpATryThatARestartHoldsForTooLong) {
+  deliver();
+  now_ += Courier::kLongestHold - 1s;
+  EXPECT_FALSE(is_given_up_());
+  now_ += 1s;
+  EXPECT_TRUE(is_given_up_());
+}
 
 TEST_F(CourierTest, RepeatsARequestUnderOneIdentity) {
   deliver();

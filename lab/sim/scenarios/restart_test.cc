@@ -77,6 +77,55 @@ TEST_F(Restart, OpenRequestsFinishAndNewOnesWait) {
   EXPECT_TRUE(result && *result);
 }
 
+class WaitingRestart : public Restart {
+ protected:
+  void SetUp() override {
+    Restart::SetUp();
+    world.bank.down = true;
+    settle({&A});
+    wait(kPromptly);
+    RestartRequest patient = operate.restart_request("vm", {.steps = 20});
+    patient.finish_within = 1h;
+    send(patient);
+    wait(1s);
+    clients.patience = 1h;
+    repeated = clients.send("vm", {}, {&A}).submission;
+  }
+
+  // The answer lives as long as the test.
+  const std::optional<Result<Answer>>& attempt(Host& host, Duration patience) {
+    auto& answer = answers_.emplace_back();
+    host.node().submit(
+        repeated, [&answer](Result<Answer> given) { answer = std::move(given); },
+        [this, until = world.sim.now() + patience] { return world.sim.now() > until; });
+    return answer;
+  }
+
+  Submission repeated;
+
+ private:
+  std::deque<std::optional<Result<Answer>>> answers_;
+};
+
+TEST_F(WaitingRestart, HoldsOnlyTheAttemptsThatAreStillAwaited) {
+  const std::array left{&attempt(A, 20s), &attempt(D, 20s)};
+  const std::array awaited{&attempt(A, 1h), &attempt(D, 1h)};
+  wait(30s);
+  for (const auto* answer : left) EXPECT_EQ(answer->value().error().code, Errc::unknown);
+  world.bank.down = false;
+  wait(10s);
+  for (const auto* answer : awaited) EXPECT_TRUE(answer->value());
+}
+
+TEST_F(WaitingRestart, ThePrimarysHostDropsThoseThatTheFirstHostHas) {
+  size_t ended = 0;
+  drop([&](const Packet& packet) { return ended += packet.as<Submitted>() != nullptr ? 1 : 0, false; });
+  attempt(D, 1s);
+  wait(30s);
+  EXPECT_EQ(status().restarting, "finishing");
+  EXPECT_EQ(ended, 1);
+}
+
 TEST_F(Restart, ARequestThatCannotFinishIsAbandonedOnlyIfTheNewProgramIsUp) {
   world.bank.down = true;
   const Request& open = settle();

@@ -17,6 +17,8 @@ constexpr size_t kFewCalls = limits::kOpenRequests / 8;
 constexpr size_t kMaxBytes = 256 * MiB;
 constexpr size_t kCallOverhead = 1 * KiB;
 constexpr Duration kResend = 500ms;
+// A caller that was waiting is taken to wait for this long. An origin sends ten reminders meanwhile.
+constexpr Duration kStillAwaited = 10 * kResend;
 // The VM's own hosts usually know first; the lease store is for when all that this host knew of have gone.
 constexpr Duration kAskStore = 2s;
 
@@ -117,6 +119,7 @@ void Router::on(const HostId& from, Submitted submitted) {
 void Router::on(const HostId& from, const Remind& remind) {
   const auto found = origins_.find({from, remind.call});
   if (found == origins_.end()) return context_.send(from, Missing{remind.call, remind.tries, remind.name});
+  calls_.at(found->second).awaited_at = context_.now();
   ask_age(found->second);  // The question or its answer may have been lost.
   if (restarts_here(remind.name)) context_.send(from, Restarting{remind.name});
 }
@@ -236,7 +239,8 @@ Submission Router::next_try(const Call& call) const {
 // A repeat would do no harm, but nobody would hear its answer.
 bool Router::begin_try(uint64_t id, Call& call) {
   if (call.caller_has_left && call.caller_has_left()) {
-    finish(id, fail(call.may_have_run() ? Errc::unknown : Errc::unavailable, "its caller has left"));
+    finish(id,
+           fail(call.may_have_run() ? Errc::unknown : Errc::unavailable, "its caller has stopped waiting"));
     return false;
   }
   ++call.tries;
@@ -330,14 +334,23 @@ void Router::reroute(const std::string& name) {
   for (const uint64_t id : calls_for(name)) route(id);
 }
 
+bool Router::is_awaited(Call& call, Time now) {
+  if (now - call.awaited_at < kStillAwaited) return true;
+  if (call.origin || (call.caller_has_left && call.caller_has_left())) return false;
+  call.awaited_at = now;
+  return true;
+}
+
+// A restart can wait for ever, so the attempts that their callers have given up must not wait with it.
 void Router::expire_calls() {
   const Time now = context_.now();
   std::vector<std::pair<uint64_t, Error>> expired;
   for (auto& [name, waiting] : waiting_) {
     if (restarts_here(name)) waiting.restarting_at = now;
     for (const uint64_t id : waiting.calls) {
-      const Call& call = calls_.at(id);
-      if (now - std::max(call.began, waiting.restarting_at) <= timing::kSubmit) break;
+      Call& call = calls_.at(id);
+      if (now - call.began <= timing::kSubmit) break;
+      if (now - waiting.restarting_at <= timing::kSubmit && is_awaited(call, now)) continue;
       expired.emplace_back(
           id,
           Error{call.sent_to && !call.submission.is_question ? Errc::unknown : Errc::unavailable,

@@ -46,6 +46,7 @@ class Router {
     Time reminded_at = kLongAgo;  // Or sent.
     bool missing = false;         // The host that it was last sent to does not have it.
     bool declined = false;
+    Time awaited_at = kLongAgo;  // When its caller, or its origin, was last known to be waiting.
     std::set<uint64_t> repeats;  // Calls that wait for this one's reply.
     std::set<uint64_t> behind;   // Repeats of its key, which are sent once it has that.
 
@@ -60,12 +61,13 @@ class Router {
     Time asked_at = kLongAgo;
     Time asked_all_at = kLongAgo;
     Time next_read = kLongAgo;
-    Time restarting_at = kLongAgo;  // The calls' time counts from the end of a restart.
+    Time restarting_at = kLongAgo;  // An awaited call's time counts from the end of a restart.
   };
 
   void add(Call call);
   bool restarts_here(const std::string& name) const;
   void ask_age(uint64_t id);
+  static bool is_awaited(Call& call, Time now);
   void expire_calls();
   void route(uint64_t id);
   void send_on(uint64_t id, Call& call, const VmRecord& record);
