@@ -362,6 +362,22 @@ def test_swaps_at_a_dead_outlet_that_no_request_awaits_free_no_places(
         cluster.keel("vm", "abandon", service.name, client="crowd")
 
 
+def test_requests_that_repeat_swaps_at_a_dead_outlet_give_up_their_places(
+        cluster, london, program, crowd_of):  # noqa: F811
+    with ExitStack() as outage:
+        service = outage.enter_context(dead_outlet(cluster, london, program, 64))
+        with crowd_of(service) as crowd:
+            payments(crowd, range(1, 21), "?path=/swap?outlet=/london")
+            cluster.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 21)
+            assert cluster.keel("vm", "abandon", service.name, client="crowd")["abandoned"] == 20
+            again = [crowd.send(20 + n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?outlet=/london")
+                     for n in range(1, 21)]
+            open_requests(service, 20)
+            with outage:
+                assert crowd.send(41, b"number=1&key=k&value=v", "?path=/swap").result(5)[0] == 200
+            assert all(json.loads(body_of(future))["status"] == 200 for future in again)
+
+
 def test_slow_swaps_keep_their_requests_places(cluster, london, program, crowd_of):  # noqa: F811
     for host in cluster.hosts:
         london.tell(host)

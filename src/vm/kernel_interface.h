@@ -101,6 +101,8 @@ enum class KernelCall : uint32_t {
   // A runner older than wire version 8 gives -ENOSYS for these.
   // (). Returns 0 if `set_kind` may be given kCopyOnWrite, and -ENOSYS while the cluster has older hosts.
   start_copying_on_write = 0x1e3,
+  // (). Returns 1 if the holder takes protocol/ports/kernel_notes.h, as every later one then will.
+  takes_notes = 0x1d9,
   // (time on the wall clock, on the monotonic clock). Returns for how many nanoseconds the guest has been
   // kept
   // from running since, as the one clock or the other has counted them.

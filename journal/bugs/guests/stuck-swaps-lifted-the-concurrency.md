@@ -6,7 +6,7 @@
 
 **Cause.** Requests that wait for a dead outlet give up their places, but the holder counted the swaps. One request may make many, and they stay when it gives up.
 
-**Fix.** No more places are freed than there are requests still open from when the number of such swaps and calls last rose.
+**Fix.** No more places are freed than there are requests still open from when such a swap or call was last made [or repeated](repeats-at-a-dead-outlet-kept-their-places.md).
 
 The lead itself did not hold. Swaps that take 5 s, which is past the holder's own timeout, free no place.
 

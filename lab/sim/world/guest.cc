@@ -5,7 +5,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
-#include "protocol/ports/held_writes.h"
+#include "protocol/ports/kernel_notes.h"
 #include "protocol/program/http_guest.h"
 
 namespace keel::sim {
@@ -255,7 +255,7 @@ void Guest::end_relay(uint32_t slot) {
 }
 
 void Guest::take_answer(const CallAnswer& answer) {
-  if (answer.ticket == held_writes::kTicket) return;  // It never has any.
+  if (answer.ticket == kernel_notes::kTicket) return;  // It never has any.
   const auto ticket = std::bit_cast<Ticket>(answer.ticket);
   VmAudit& audit = audit_.vm(vm_);
   if (answer.piece.empty() || (answer.is_stored && !answer.is_last())) {

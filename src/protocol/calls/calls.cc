@@ -1,7 +1,7 @@
 // What a program's request becomes: a new call, a second caller of an earlier one, or a refusal.
 #include "protocol/calls/calls.h"
 
-#include "protocol/ports/held_writes.h"
+#include "protocol/ports/kernel_notes.h"
 
 namespace keel {
 namespace {
@@ -88,7 +88,7 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
   if (epoch.calls.empty()) return true;
   const DeviceState& state = journal_.state();
   const OutletNames allowed = state.program ? http_outlets_in(state.program->environment) : OutletNames{};
-  size_t room = held_writes::kMostCalls;
+  size_t room = kernel_notes::kMostCalls;
   for (const GuestInput& input : untaken | std::views::take(epoch.inputs_taken)) {
     const auto* answer = std::get_if<CallAnswer>(&input);
     if (answer != nullptr && answer->is_last()) ++room;

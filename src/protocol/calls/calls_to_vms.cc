@@ -7,7 +7,7 @@
 
 #include "protocol/calls/calls.h"
 #include "protocol/calls/service_reply.h"
-#include "protocol/ports/held_writes.h"
+#include "protocol/ports/kernel_notes.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
 
@@ -217,7 +217,7 @@ bool Calls::may_fill_an_outlet() const {
 
 bool Calls::has_room_at(const std::string& callee) const {
   const OutletNames& outlets = journal_.state().outlets;
-  return book_.callers() < held_writes::kMostCalls &&
+  return book_.callers() < kernel_notes::kMostCalls &&
          std::ranges::all_of(outlets, [&](const std::string& outlet) {
            return context_.ports.outlets.callee_of(outlet) != callee ||
                   book_.has_room(outlet, outlets.size());

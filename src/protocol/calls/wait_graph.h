@@ -31,7 +31,7 @@ struct Waits {
   std::vector<Item>
       queued;               // Calls that wait for a place here. Among them are its own, if they are answered.
   std::vector<Item> calls;  // To VMs, whose answers the program awaits.
-  std::vector<Item> held;   // Writes of further calls (ports/held_writes.h).
+  std::vector<Item> held;   // Writes of further calls (ports/kernel_notes.h).
 
   size_t size() const { return taken.size() + queued.size() + calls.size() + held.size(); }
 };

@@ -4,13 +4,13 @@
 
 #include "protocol/calls/calls.h"
 #include "protocol/calls/service_reply.h"
-#include "protocol/ports/held_writes.h"
+#include "protocol/ports/kernel_notes.h"
 #include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
 
-using held_writes::Order;
+using kernel_notes::Order;
 
 constexpr Duration kPauseForEachItem = 20us;  // Between surveys, which thus take little of the thread.
 constexpr size_t kSpareLoansAtOnce = 32;
@@ -62,11 +62,10 @@ void Loans::note_taken(const CallAnswer& order) {
 }
 
 void Loans::note_held(const GuestCall& write) {
-  uint64_t number = 0;
-  write.request.copy(reinterpret_cast<char*>(&number), sizeof number);
+  const auto [kind, number, after_ticket] = kernel_notes::note_in(write);
   std::string callee = calls_.callee_at(write.outlet);
-  if (callee.empty()) return;
-  held_[number] = {std::move(callee), write.serial};
+  if (kind != kernel_notes::Note::Kind::held_write || callee.empty()) return;
+  held_[number] = {std::move(callee), after_ticket};
   if (held_.size() > 2 * limits::kOpenRequests) held_.erase(held_.begin());
 }
 

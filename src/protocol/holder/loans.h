@@ -4,7 +4,7 @@
 // So work that waits lends what it holds, to the call that it waits for (calls/wait_graph.h):
 // - A call in the inbox gets a place beyond the concurrency, by the rules of program/places.h.
 // - A borrower that calls in its turn gives that place up. It gets its answer once there is a place again.
-// - A write that the kernel holds gets room beyond its outlet's share (ports/held_writes.h).
+// - A write that the kernel holds gets room beyond its outlet's share (ports/kernel_notes.h).
 // If nothing is left to lend and nothing in the ring is at work, one call that has not run gets `not-sent`.
 //
 // None of this is stored. A new holder works it out again.
@@ -37,7 +37,7 @@ class Loans {
   void advance(bool guest_runs, bool takes_calls);
 
   void note_reply(uint64_t ticket);
-  void note_taken(const CallAnswer& order);  // These two have held_writes::kTicket.
+  void note_taken(const CallAnswer& order);  // These two have kernel_notes::kTicket.
   void note_held(const GuestCall& write);
 
   Waits waits() const;

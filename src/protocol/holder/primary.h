@@ -210,7 +210,8 @@ class Primary {
 
   // primary_admission.cc
   Places places() const;
-  uint64_t outputs_at_dead_outlets() const;
+  bool needs_guard() const;
+  void note_dead_outlets(bool kernel_tells);
   void start_admission();
   void overtake();
   void tick_admission();

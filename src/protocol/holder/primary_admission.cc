@@ -19,26 +19,38 @@ Places Primary::places() const {
     places.free_bytes = vitals->free_bytes;
   places.untaken = inbox_.given_untaken();
   // A new holder gives requests before a tick has recorded the mark.
-  places.guarded = is_guarded(state) || (context_.level() < kSeventhLevel && old_kernel_.value_or(false));
+  places.guarded = is_guarded(state) || needs_guard();
   for (const auto& [outlet, stream] : state.streams) places.open_swaps += stream.swaps.size();
   places.at_dead_outlets = overtaking_->stuck_at_most(state);
   places.used_at_rest = used_at_rest_;
   return places;
 }
 
-uint64_t Primary::outputs_at_dead_outlets() const {
+// An import may come from a host of 0.4.0 at any level. A kernel of that time keeps no account of what is
+// owed.
+bool Primary::needs_guard() const {
+  if (!old_kernel_.value_or(false)) return false;
+  if (context_.level() < kSeventhLevel) return true;
+  if (journal_.state().import.parts == 0 || was_ever_guarded(journal_.state())) return false;
+  const std::optional<Vitals> vitals = machine_ ? machine_->vitals() : std::nullopt;
+  return vitals ? !vitals->owing.known : owing_ && !owing_->known;
+}
+
+void Primary::note_dead_outlets(bool kernel_tells) {
   const DeviceState& state = journal_.state();
   // If all outlets are dead, more requests would only wait too.
   const auto is_dead = [this](const std::string& outlet) {
     return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.in_trouble(outlet)
                                                              : calls_->stuck_at(outlet) > 0;
   };
-  if (state.outlets.size() == 1 || std::ranges::all_of(state.outlets, is_dead)) return 0;
-  uint64_t outputs = 0;
-  for (const std::string& outlet : state.outlets) {
-    if (is_dead(outlet)) outputs += state.stream(outlet).swaps.size() + calls_->stuck_at(outlet);
+  const bool has_working = state.outlets.size() > 1 && !std::ranges::all_of(state.outlets, is_dead);
+  Overtaking::DeadOutlets dead;
+  for (size_t place = 0; has_working && place < std::min(state.outlets.size(), dead.places.size()); ++place) {
+    const std::string& outlet = state.outlets[place];
+    dead.places[place] = is_dead(outlet);
+    if (dead.places[place]) dead.outputs += state.stream(outlet).swaps.size() + calls_->stuck_at(outlet);
   }
-  return outputs;
+  overtaking_->note_outlets(dead, kernel_tells, state, inbox_);
 }
 
 void Primary::start_admission() {
@@ -67,10 +79,10 @@ void Primary::tick_admission() {
     const Places now = places();
     used_at_rest_ = now.memory_bytes - std::min(now.memory_bytes, now.free_bytes);
   }
-  overtaking_->note_outputs(outputs_at_dead_outlets(), state, inbox_);
+  note_dead_outlets(tells);
   if (inbox_.has_waiting()) overtake();
-  if (context_.leases.seal() && context_.level() < kSeventhLevel && old_kernel_.value_or(false) &&
-      !handing_over_ && serves_http() && declared_concurrency(state) == 0 && !is_guarded(state))
+  if (context_.leases.seal() && needs_guard() && !handing_over_ && serves_http() &&
+      declared_concurrency(state) == 0 && !is_guarded(state))
     journal_.record(guard_event(true));
 }
 

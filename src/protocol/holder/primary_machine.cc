@@ -9,7 +9,7 @@
 #include "protocol/holder/loans.h"
 #include "protocol/holder/primary.h"
 #include "protocol/limits.h"
-#include "protocol/ports/held_writes.h"
+#include "protocol/ports/kernel_notes.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/overtaking.h"
 #include "protocol/program/secrets.h"
@@ -260,7 +260,7 @@ void Primary::record_epoch(Epoch& epoch) {
       inbox_.taken(*request, now);
       overtaking_->note_taken(*request, now);
     } else if (const auto* answer = std::get_if<CallAnswer>(&untaken_.front())) {
-      answer->ticket == held_writes::kTicket ? loans_->note_taken(*answer) : calls_->taken(*answer);
+      answer->ticket == kernel_notes::kTicket ? loans_->note_taken(*answer) : calls_->taken(*answer);
     } else {
       streams_.taken(std::get<Outcome>(untaken_.front()));
     }
@@ -271,8 +271,9 @@ void Primary::record_epoch(Epoch& epoch) {
   }
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
   for (GuestCall& call : epoch.calls) {
+    overtaking_->note_call(call, journal_.state());
     call.asks = context_.level() >= kEighthLevel && !vitals_.old_kernel;
-    call.ticket == held_writes::kTicket ? loans_->note_held(call) : calls_->hear(std::move(call));
+    call.ticket == kernel_notes::kTicket ? loans_->note_held(call) : calls_->hear(std::move(call));
   }
   for (GuestReply& reply : epoch.replies) {
     secrets_.note_quoted(journal_, reply.body);

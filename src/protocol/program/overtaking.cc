@@ -1,19 +1,32 @@
 #include "protocol/program/overtaking.h"
 
+#include "protocol/ports/kernel_notes.h"
 #include "protocol/program/outlets.h"
 
 namespace keel {
 
-void Overtaking::note_outputs(uint64_t at_dead_outlets, const DeviceState& state, const Inbox& inbox) {
-  if (std::exchange(outputs_, at_dead_outlets) < at_dead_outlets && !state.open.empty())
-    last_ticket_ = state.open.rbegin()->first;
-  if (outputs_ == 0) return seen_.clear();
-  fills_an_outlet_ = outputs_ >= open_swaps_each(state.outlets.size());
+void Overtaking::suspect_open_requests(const DeviceState& state) {
+  if (!state.open.empty()) last_ticket_ = state.open.rbegin()->first;
+}
+
+void Overtaking::note_call(const GuestCall& call, const DeviceState& state) {
+  if (call.outlet >= dead_.places.size() || !dead_.places[call.outlet]) return;
+  if (call.ticket == kernel_notes::kTicket
+          ? kernel_notes::note_in(call).kind == kernel_notes::Note::Kind::repeated_swap
+          : call.step == CallStep::made)
+    suspect_open_requests(state);
+}
+
+void Overtaking::note_outlets(const DeadOutlets& dead, bool tells, const DeviceState& state,
+                              const Inbox& inbox) {
+  if (std::exchange(dead_, dead).outputs < dead.outputs || !tells) suspect_open_requests(state);
+  if (dead_.outputs == 0) return seen_.clear();
+  fills_an_outlet_ = dead_.outputs >= open_swaps_each(state.outlets.size());
   std::erase_if(seen_, [&](const auto& each) { return !inbox.has_ticket(each.first); });
 }
 
 void Overtaking::note_taken(const GuestRequest& request, Time now) {
-  if (outputs_ > 0) see(request).taken_at = now;
+  if (dead_.outputs > 0) see(request).taken_at = now;
 }
 
 Overtaking::Seen& Overtaking::see(const GuestRequest& request) {
@@ -23,8 +36,8 @@ Overtaking::Seen& Overtaking::see(const GuestRequest& request) {
 }
 
 uint64_t Overtaking::stuck_at_most(const DeviceState& state) const {
-  if (outputs_ == 0) return 0;
-  return std::min<uint64_t>(outputs_,
+  if (dead_.outputs == 0) return 0;
+  return std::min<uint64_t>(dead_.outputs,
                             std::distance(state.open.begin(), state.open.upper_bound(last_ticket_)));
 }
 

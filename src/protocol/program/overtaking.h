@@ -6,6 +6,8 @@
 // many requests wait.
 #pragma once
 
+#include <bitset>
+
 #include "protocol/program/places.h"
 #include "protocol/program/request_words.h"
 
@@ -13,10 +15,17 @@ namespace keel {
 
 class Overtaking {
  public:
-  void note_outputs(uint64_t at_dead_outlets, const DeviceState& state, const Inbox& inbox);
+  struct DeadOutlets {
+    std::bitset<limits::kOutlets> places;  // In the program's list.
+    uint64_t outputs = 0;
+  };
+
+  // Unless the kernel `tells` of repeated swaps, any request may have made one.
+  void note_outlets(const DeadOutlets& dead, bool tells, const DeviceState& state, const Inbox& inbox);
+  void note_call(const GuestCall& call, const DeviceState& state);  // Or a note of the kernel's.
   void note_taken(const GuestRequest& request, Time now);
   // One request may have many outputs at a dead outlet, and they stay there if it gives up. But only a
-  // request that was open when their number last rose can be waiting for any.
+  // request that was open when one was last made or repeated can be waiting for any.
   uint64_t stuck_at_most(const DeviceState& state) const;
   // Takes the requests that may pass now out of the inbox's line.
   std::vector<GuestRequest> give(Inbox& inbox, const Places& places, Time now);
@@ -27,9 +36,10 @@ class Overtaking {
     std::optional<Time> taken_at;
   };
 
+  void suspect_open_requests(const DeviceState& state);
   Seen& see(const GuestRequest& request);
 
-  uint64_t outputs_ = 0;
+  DeadOutlets dead_;
   uint64_t last_ticket_ = 0;
   bool fills_an_outlet_ = false;   // Then further requests are stuck in their writes, and have no output.
   std::map<uint64_t, Seen> seen_;  // By ticket, and only while an outlet is dead.

@@ -38,10 +38,16 @@ device::Extension concurrency_event(uint32_t concurrency) {
           concurrency == 0 ? "" : protobuf::encode(StoredConcurrency{concurrency})};
 }
 
-bool is_guarded(const DeviceState& state) { return state.extensions.contains({extension::kGuarded, ""}); }
+bool is_guarded(const DeviceState& state) {
+  return was_ever_guarded(state) && state.extensions.at({extension::kGuarded, ""}) == guard_event(true).value;
+}
+
+bool was_ever_guarded(const DeviceState& state) {
+  return state.extensions.contains({extension::kGuarded, ""});
+}
 
 device::Extension guard_event(bool guarded) {
-  return {extension::kGuarded, "", guarded ? protobuf::encode(std::vector<uint32_t>{1}) : ""};
+  return {extension::kGuarded, "", protobuf::encode(std::vector<uint32_t>{guarded ? 1U : 0U})};
 }
 
 uint64_t Places::count() const {

@@ -15,6 +15,7 @@ device::Extension concurrency_event(uint32_t concurrency);
 // Hosts of 0.4.0 gave a service more than 8 requests only while it had much memory free, and it may live by
 // that. So one that comes from them keeps that guard, until an operator sets its number.
 bool is_guarded(const DeviceState& state);
+bool was_ever_guarded(const DeviceState& state);
 device::Extension guard_event(bool guarded);
 
 // A request that waits for a lock looks like one that is slow. So Keel acts on a mere guess only when nothing

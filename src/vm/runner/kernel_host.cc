@@ -255,6 +255,9 @@ bool KernelHost::serve_call() {
       if (result == 1 && system_calls_.put(b, record) != 0) result = -EFAULT;
       break;
     }
+    case KernelCall::takes_notes:  // That comes with the same level.
+      result = channel().control.allows_copy_on_write != 0 && !channel().control.setup.trial ? 1 : 0;
+      break;
     case KernelCall::start_paging:
       result = raise_format(kPagedImageFormat, channel().control.allows_paging != 0);
       break;

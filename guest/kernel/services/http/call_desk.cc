@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "kernel/services/http/devices.h"
+#include "kernel/services/http/holder_notes.h"
 #include "kernel/services/http/large_response.h"
 #include "kernel/services/http/owed.h"
 #include "protocol/program/outlets.h"
@@ -11,7 +12,7 @@
 namespace keel::kernel {
 namespace {
 
-using held_writes::Order;
+using kernel_notes::Order;
 
 uint64_t last_write = 0;
 boost::intrusive::list<HeldWrite, SizeNotKept> all_held;
@@ -40,16 +41,13 @@ HeldWrite::HeldWrite(unsigned outlet, std::function<void()> on_loan)
 bool HeldWrite::obey(const keel_event& event) {
   vm::AnswerHeader header;
   std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
-  if (header.ticket != held_writes::kTicket) return false;
+  if (header.ticket != kernel_notes::kTicket) return false;
   const auto order = static_cast<Order>(header.offset);
   for (HeldWrite& write : all_held) {
     if (order != Order::list && write.number_ == header.replaces) write.lend(order);
     if (order != Order::list || write.loan_ == Order::lend_any) continue;
-    const vm::CallOrder news{{held_writes::kTicket, latest_open_ticket(write.accepted_before_),
-                              static_cast<uint32_t>(CallStep::wants), write.outlet_},
-                             as_word(&write.number_),
-                             sizeof write.number_};
-    call_runner(vm::KernelCall::outlet_call, &news);
+    tell_holder(write.outlet_, {kernel_notes::Note::Kind::held_write, write.number_,
+                                latest_open_ticket(write.accepted_before_)});
   }
   return true;
 }
@@ -76,7 +74,7 @@ bool CallDesk::has_room(std::optional<Order> loan) const {
 SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std::string_view body,
                            std::optional<Order> loan) {
   if (!has_room(loan)) return nullptr;
-  if (unfinished >= held_writes::kMostCalls)
+  if (unfinished >= kernel_notes::kMostCalls)
     return answered(
         error_reply(http::status::service_unavailable, "not-sent", "too many of the VM's calls are open"));
   const std::string first_line = (head.method + ' ').append(target);

@@ -3,25 +3,25 @@
 #pragma once
 
 #include "kernel/services/http/swap_book.h"
-#include "protocol/ports/held_writes.h"
+#include "protocol/ports/kernel_notes.h"
 
 namespace keel::kernel {
 
-// A write of a call that has to wait, for as long as it does (protocol/ports/held_writes.h).
+// A write of a call that has to wait, for as long as it does (protocol/ports/kernel_notes.h).
 class HeldWrite : public boost::intrusive::list_base_hook<AutoUnlink> {
  public:
   HeldWrite(unsigned outlet, std::function<void()> on_loan);
 
   static bool obey(const keel_event& event);  // False if it is no order of the holder's.
-  void lend(held_writes::Order loan);
-  std::optional<held_writes::Order> loan() const { return loan_; }
+  void lend(kernel_notes::Order loan);
+  std::optional<kernel_notes::Order> loan() const { return loan_; }
 
  private:
   const uint64_t number_;
   const unsigned outlet_;
   const uint64_t accepted_before_;
   std::function<void()> on_loan_;
-  std::optional<held_writes::Order> loan_;
+  std::optional<kernel_notes::Order> loan_;
 };
 
 // A method that throws std::bad_alloc can be called again, and makes no second call.
@@ -33,8 +33,8 @@ class CallDesk {
   // The result's number is the call's ticket. Null if too many are open, or a restart holds new ones back:
   // wait for `room`.
   SwapPointer call(const HttpMessage& head, std::string_view target, std::string_view body,
-                   std::optional<held_writes::Order> loan);
-  bool has_room(std::optional<held_writes::Order> loan) const;
+                   std::optional<kernel_notes::Order> loan);
+  bool has_room(std::optional<kernel_notes::Order> loan) const;
   void on_answer(const keel_event& event);  // It may be another desk's.
   void wake_writers(bool all);
 

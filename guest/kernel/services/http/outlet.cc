@@ -197,7 +197,7 @@ class Client final : public SocketServer {
     return true;
   }
 
-  std::optional<held_writes::Order> loan() const { return held_write_ ? held_write_->loan() : std::nullopt; }
+  std::optional<kernel_notes::Order> loan() const { return held_write_ ? held_write_->loan() : std::nullopt; }
 
   void note_held(const CallDesk& desk) {
     if (held_write_) return;
@@ -210,9 +210,9 @@ class Client final : public SocketServer {
 
   // Without the memory for one more body, the write that has the favour must go first.
   bool claims_favour() const {
-    if (loan() != held_writes::Order::lend_any || favoured->loan() == loan()) return false;
+    if (loan() != kernel_notes::Order::lend_any || favoured->loan() == loan()) return false;
     if (call_runner(vm::KernelCall::can_back, 3 * limits::kCallBody) != 0) return true;
-    if (favoured->held_write_) favoured->held_write_->lend(held_writes::Order::lend_any);
+    if (favoured->held_write_) favoured->held_write_->lend(kernel_notes::Order::lend_any);
     return false;
   }
 

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "kernel/processes.h"
+#include "kernel/services/http/holder_notes.h"
 #include "kernel/services/http/owed.h"
 #include "protocol/program/outlets.h"
 
@@ -96,6 +97,8 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
                       old_numbers_.has(form.number) == NumberSet::Has::no;
   if (is_new) return send(form, hash);
   SwapPointer swap = ask_again(form, hash);
+  if (swap->response.empty() && holder_takes_notes())
+    tell_holder(outlet_, {kernel_notes::Note::Kind::repeated_swap});
   // A caller that asks again has not had the outcome, whatever it has read.
   if (swap->is_outcome && !swap->response.empty())
     owed::add(outlet_, form, verdict_of(swap->made), swap->stream_number);
