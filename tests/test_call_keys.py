@@ -1,6 +1,7 @@
 """What a program's retry gets, by what became of the first call with its key."""
 
 import uuid
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -260,3 +261,68 @@ def test_a_retry_is_known_after_the_headers_that_vary_have_changed(c, receiver, 
            for new in ({}, {"X-After": "2"}, {"X-Before": "2"})]
     assert (got, len(place.arrivals)) == ([201, 201, 422], 1)
     keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def redirect(to, page=b""):
+    return response(307, page, "Location: /v1/" + to.path.split("/", 2)[2])
+
+
+def test_a_client_may_follow_a_redirect_whose_page_it_has_not_read(relay):
+    new = relay.place()
+    old = relay.place(*[redirect(new, b"x" * 5000)] * 9)
+    assert [relay.call(old, key="k", follows=True).verdict for _ in range(3)] == [(201,)] * 3
+    assert len(new.arrivals) == 1
+
+
+def test_the_next_program_follows_a_redirect_that_is_owed(c, relay):
+    relay.restart("--restart", "always", "--reconciles")
+    new = relay.place()
+    old = relay.place(gate := Gate(redirect(new)), *[redirect(new)] * 9)
+    relay.call_and_leave(old, key="k")
+    crash(c, relay)
+    gate.open()
+    assert [relay.call(old, key="k", follows=True).verdict for _ in range(3)] == [(201,)] * 3
+    assert len(new.arrivals) == 1
+
+
+@pytest.mark.parametrize("pays_at_first_place", [False, True])
+def test_a_try_that_follows_its_redirect_waits_for_a_later_try(relay, pays_at_first_place):
+    new = relay.place()
+    old = relay.place(redirect(new), gate := Gate(response() if pays_at_first_place else redirect(new)))
+    assert relay.call(old, key="k").status == 307
+    relay.call_and_leave(old, key="k")
+    wait_for(lambda: len(old.arrivals) == 2, "the second try")
+    with ThreadPoolExecutor() as pool:
+        following = pool.submit(relay.call, new, key="k", follows=True)
+        has_waited = not wait([following], 1).done
+        gate.open()
+    assert (following.result().verdict, has_waited) == ((201,), True)
+    assert len(new.arrivals) == (0 if pays_at_first_place else 1)
+
+
+@pytest.mark.parametrize("how", ["move", "failover"])
+def test_calls_still_go_one_at_a_time_on_the_next_host(c, relay, how):
+    c.wait_until_protected(relay.name)
+    status = 502
+    place = relay.place(*[lambda _: response(status, b"", "Retry-After: 10")] * 99)
+    assert relay.call(place, key="first").verdict == (504, "in-doubt")
+    with ThreadPoolExecutor(12) as pool:
+        calls = [pool.submit(relay.call, place, key=f"k{n}") for n in range(12)]
+        wait_for(lambda: len(relay.calls()) == 13, "the calls to wait")
+        assert relay.call(relay.place(), "GET", "").status == 201  # So they are committed.
+        c.keel("vm", "move", relay.name) if how == "move" else outlets.fail_over(c, relay.name)
+        wait_for(lambda: any(call.done() for call in calls), "a try")
+        wait(calls, 1)
+        status = 201
+    assert sum(call.result().status == 201 for call in calls) >= 6
+
+
+def test_a_key_in_the_table_is_known_while_there_is_no_room_for_calls(relay):
+    paid, other = relay.place(), relay.place()
+    assert relay.call(paid, key="k").status == 201
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda n: relay.call(other, key=f"later{n}"), range(1100)))
+    for _ in range(9):
+        assert relay.call(relay.place(BREAK), body="x", repeat=1000000).status == 504
+    assert relay.call(paid, key="k").verdict == (409, "already-made")
+    assert (relay.call(paid, key="new").verdict, len(paid.arrivals)) == ((503, "not-sent"), 1)

@@ -224,3 +224,29 @@ def test_a_call_whose_redirect_was_cut_short_was_sent(c, relay, status):
     resolved = resolve_as_not_sent(c, relay.name)
     relay.call(place, key="k")
     assert (resolved.returncode, len(place.arrivals)) == (REFUSED, 1)
+
+
+@pytest.mark.parametrize("answer", [
+    response()[:-2], response()[:14],
+    b"HTTP/1.1 201 Created\r\nTransfer-Encoding: chunked\r\n\r\n2\r\npa\r\n" + response(500),
+    response(201, b"paid", *[f"Set-Cookie: c{n}={'x' * 3000}" for n in range(6)]),
+], ids=["stalled-body", "stalled-head", "error-page-in-chunks", "large-head"])
+def test_a_call_that_got_201_was_sent_whatever_followed(c, receiver, program, answer):
+    reconfigure(c, receiver.table("hasty").replace("timeout_s = 300", "timeout_s = 5"))
+    relay = Relay(c, program, "--outlet", "hasty", receiver=receiver)
+    place = relay.place(answer, outlet="hasty")
+    assert relay.call(place, key="k").verdict == (504, "in-doubt")
+    refused = resolve_as_not_sent(c, relay.name, "--without-proof")
+    relay.call(place, key="k")
+    assert (refused.returncode, len(place.arrivals)) == (REFUSED, 1)
+    assert "the status 201" in refused.stderr
+
+
+@pytest.mark.parametrize("status", [502, 409])
+def test_a_cut_redirect_outlasts_the_statuses_of_resends(c, receiver, program, status):
+    reconfigure(c, receiver.table("brief", 'idempotency_header = "Idempotency-Key"\nkey_lifetime_s = 8'))
+    relay = Relay(c, program, "--outlet", "brief", receiver=receiver)
+    first = Cut(response(302, b"your receipt", "Location: /v1/receipt")[:-3])
+    place = relay.place(first, *[response(status)] * 99, outlet="brief")
+    assert relay.call(place, key="k").verdict == (504, "in-doubt")
+    check_needs_the_operators_word(c, relay.name)

@@ -128,8 +128,11 @@ class HttpsOutlet::Pool {
     connection->done = std::move(errand.done);
     const Duration timeout = service_->config.timeout;
     connection->timer.after(timeout, [this, connection, timeout] {
-      finish(connection, {Delivery::unknown,
-                          fmt::format("the service did not answer within {:g} s", to_ms(timeout) / 1000)});
+      Attempt attempt = connection->reader->end(false);
+      attempt.why =
+          fmt::format("the service did not {} within {:g} s",
+                      attempt.status == 0 ? "answer" : "finish its response", to_ms(timeout) / 1000);
+      finish(connection, std::move(attempt));
     });
   }
 

@@ -63,6 +63,15 @@ Result<> unpack(Response& response) {
   return {};
 }
 
+// Beast may keep the status to itself until it has the whole head. 0 unless `start` has a final one.
+uint32_t status_at(std::string_view start) {
+  static constexpr size_t kPlace = std::string_view("HTTP/1.1 ").size();
+  uint32_t status = 0;
+  if (start.starts_with("HTTP/1.") && start.size() >= kPlace + 3)
+    std::from_chars(start.data() + kPlace, start.data() + kPlace + 3, status);
+  return status >= 200 ? status : 0;
+}
+
 // A response without a body keeps the length that a GET would have got.
 std::string text_of(const Response& response, bool bodiless) {
   std::string text =
@@ -85,6 +94,7 @@ struct ResponseReader::State {
     parser->header_limit(limits::kCallHead);
     parser->body_limit(limits::kCallBody);
     parser->skip(head_only);
+    at_start = true;
   }
 
   Attempt result(boost::beast::error_code error) {
@@ -92,8 +102,8 @@ struct ResponseReader::State {
     if (parser->is_header_done() && response.result_int() < 100) error = http::error::bad_status;
     if (error == http::error::body_limit)
       return {.delivery = Delivery::answered, .status = response.result_int()};
-    if (error) return {Delivery::unknown, "the service's response cannot be read: " + error.message()};
-    const uint32_t status = response.result_int();
+    if (error)
+      return {Delivery::unknown, "the service's response cannot be read: " + error.message(), status};
     if (const Result<> plain = unpacks ? unpack(response) : Result<>(); !plain) {
       return {Delivery::answered,
               fmt::format("the service answered with the status {}, but its response {}", status,
@@ -111,6 +121,8 @@ struct ResponseReader::State {
   std::optional<http::response_parser<http::string_body>> parser;
   std::string unparsed;
   size_t head_bytes = 0;
+  bool at_start = true;  // The parser has taken nothing of this response.
+  uint32_t status = 0;
 };
 
 ResponseReader::ResponseReader(bool head_only, bool unpacks) : state_(new State{head_only, unpacks}) {
@@ -120,13 +132,15 @@ ResponseReader::ResponseReader(bool head_only, bool unpacks) : state_(new State{
 ResponseReader::~ResponseReader() = default;
 
 Attempt ResponseReader::add(std::string_view bytes) {
-  auto& [head_only, unpacks, parser, unparsed, head_bytes] = *state_;
+  auto& [head_only, unpacks, parser, unparsed, head_bytes, at_start, status] = *state_;
   std::string_view rest = unparsed += bytes;
   boost::beast::error_code error;
   while (!rest.empty() && !error && !parser->is_done()) {
     const bool in_head = !parser->is_header_done();
+    if (at_start) status = status_at(rest);
     const size_t taken = parser->put(boost::asio::const_buffer(rest.data(), rest.size()), error);
     rest.remove_prefix(taken);
+    at_start = at_start && taken == 0;
     if (in_head) head_bytes += taken;
     if (parser->is_done() && parser->get().result_int() / 100 == 1) state_->begin();
   }
@@ -141,10 +155,9 @@ Attempt ResponseReader::add(std::string_view bytes) {
 
 Attempt ResponseReader::end(bool announced) {
   const auto& parser = *state_->parser;
-  if (!parser.is_header_done())
-    return {Delivery::unknown, "the service closed the connection before it had answered"};
-  if (announced && parser.need_eof()) return state_->result({});
-  const uint32_t status = parser.get().result_int();
+  const uint32_t status = state_->status;
+  if (status == 0) return {Delivery::unknown, "the service closed the connection before it had answered"};
+  if (announced && parser.is_header_done() && parser.need_eof()) return state_->result({});
   return {Delivery::unknown, fmt::format("the service's response with the status {} was cut off", status),
           status};
 }

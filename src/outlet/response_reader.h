@@ -14,8 +14,9 @@ class ResponseReader {
   ~ResponseReader();
 
   // Each gives a pending attempt until the response is whole, too large or broken.
+  // A broken one keeps its status, which may show that the call ran.
   Attempt add(std::string_view bytes);
-  // The connection has ended. Only an end that the service has announced can be that of a body.
+  // No more will come. Only an end that the service has announced can be that of a body.
   Attempt end(bool announced);
   bool keeps_connection() const;
 

@@ -19,7 +19,7 @@ KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key
             (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
             (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
-            (411, lacks_senders), (430, is_outcome));
+            (411, lacks_senders), (412, pause), (430, is_outcome));
 
 namespace {
 
@@ -44,7 +44,23 @@ void set_entry(Map& map, const typename Map::key_type& key, CallId id, bool pres
   present ? void(map[key] = id) : void(map.erase(key));
 }
 
+// A holder of 0.5.0 records no effect, and drops that of any record which it writes again.
+bool had_no_effect(const Call& call, std::string_view response) {
+  if (call.status == 0) return call.has_effect && call.resolved == 0 && !call.key_is_programs;
+  if (!call.is_to_vm()) return is_refusal(call.status);
+  const std::string_view head = response.substr(0, response.find("\r\n\r\n"));
+  return is_redirect(call.status) || head.find("\r\nKeel-Error: not-sent") != std::string_view::npos;
+}
+
 }  // namespace
+
+bool Call::was_sent_on() const { return status / 100 == 3 && !is_refusal(status); }
+
+bool Call::note_status(uint32_t seen) {
+  if (seen == 0 || is_success(status) || (was_sent_on() && !is_success(seen))) return false;
+  status = seen;
+  return true;
+}
 
 bool Call::is_known_to_have_run() const { return effect == Effect::ran || is_success(status); }
 
@@ -62,9 +78,8 @@ void CallBook::recall() {
   for (const auto& [name, value] : calls_in(journal_.state())) {
     Result<Call> call = protobuf::decode<Call>(Bytes(std::string(value)));
     if (!call || to_string(call->id) != name.second) continue;
-    // A holder of 0.5.0 records only the status.
     if (call->stage == CallStage::answered && call->effect == Effect::may_have_run &&
-        (call->is_to_vm() ? is_redirect(call->status) : is_refusal(call->status)))
+        had_no_effect(*call, response(call->id)))
       call->effect = Effect::none;
     count(index_.calls[call->id] = *call, true);
   }

@@ -53,6 +53,7 @@ struct Call {
   uint32_t clock_series = 0;        // Of that clock.
   bool maybe_sent = false;          // By any but the last sender.
   bool report_follows = false;      // That one has handed the VM over, and will say how its attempt ended.
+  Duration pause{};                 // Its outlet's, while it waits for its turn there.
   bool lacks_senders = false;       // An original, or a holder that was given up, may have sent it as well.
 
   std::vector<Caller> callers;
@@ -78,6 +79,8 @@ struct Call {
 
   bool is_to_vm() const { return !callee.empty(); }
   bool is_known_to_have_run() const;
+  bool was_sent_on() const;                   // Some attempt got a 3xx of the kind that can follow the work.
+  bool note_status(uint32_t seen);            // False if the one that it has says more about whether it ran.
   std::vector<HostId> sending_hosts() const;  // Each once.
   // A refusal frees its key, but one that is part of a redirect must be known to the key's next call.
   bool is_in_redirect() const { return print.follow_up != 0 || print.origin != 0; }

@@ -47,6 +47,7 @@ void Calls::resume() {
     if (call.stage == CallStage::open) {
       begin(call);
       schedule(id, context_.now());
+      if (call.pause > 0s) routes_[call.outlet] = {.pause = call.pause, .pause_ends = context_.now()};
       if (call.key_is_programs && !may_have_arrived(call)) unchecked_.insert(id);
       continue;
     }
@@ -168,7 +169,8 @@ void Calls::made(GuestCall news) {
                     "had. Give each call an Idempotency-Key",
                     to_string(equal->id)));
   }
-  if (const std::string why = why_no_room(call); !why.empty()) return refuse(news, CallError::not_sent, why);
+  if (const std::string why = why_no_room(call); key_is_free && !why.empty())
+    return refuse(news, CallError::not_sent, why);
   if (call.has_effect) note_request(call, news.serial);
   add(std::move(call), std::move(news.request), key_is_free);
 }
@@ -201,10 +203,13 @@ void Calls::add(Call call, std::string request, bool key_is_free) {
   begin(call);
   if (!call.has_effect)
     open_.at(id).expected_wait = polls_.expected_wait(call.outlet, request, outputs_made());
-  if (!key_is_free) unchecked_.insert(id);
-  const bool may_leave = call.is_to_vm() ? bind(call)
-                                         : !call.key_header.empty() ||
-                                               (has_connection(call) && routes_[call.outlet].pause == 0s);
+  if (!key_is_free) {
+    unchecked_.insert(id);
+    open_.at(id).lacks_room = !why_no_room(call).empty();
+  }
+  if (call.has_effect && call.key_header.empty()) call.pause = routes_[call.outlet].pause;
+  const bool may_leave =
+      call.is_to_vm() ? bind(call) : !call.key_header.empty() || (has_connection(call) && call.pause == 0s);
   if (may_leave && call.has_effect && may_claim(call)) claim(call);
   book_.put(std::move(call), std::move(request), std::nullopt);
   await_commit(id);
@@ -372,7 +377,7 @@ std::optional<CallOutcome> Calls::outcome_of(uint64_t debt) const {
   CallOutcome outcome{call->id, SwapVerdict::open, call->status};
   if (call->stage == CallStage::in_doubt) {
     outcome.verdict = SwapVerdict::in_doubt;
-  } else if (call->status != 0) {
+  } else if (call->status != 0 && (call->stage == CallStage::answered || call->is_known_to_have_run())) {
     outcome.verdict = verdict_of(call->status);
   } else if (call->stage == CallStage::answered) {
     outcome.verdict = call->effect == Effect::none ? SwapVerdict::refused : SwapVerdict::made;

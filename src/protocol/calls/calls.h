@@ -120,6 +120,7 @@ class Calls {
     Time due = kLongAgo;
     Time since;
     bool report_came = false;
+    bool lacks_room = false;  // It is here only until the pages have shown whether its key is known.
     bool maybe_sent = false;  // By this holder.
     Duration wait{};          // Before the latest try.
     std::shared_ptr<Flight> flight;

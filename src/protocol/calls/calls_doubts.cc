@@ -25,14 +25,11 @@ void Calls::doubt(Call call, const std::string& why, CallError error) {
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
   const Open& open = open_.at(call.id);
-  if (open.last_status != 0 || is_mine(call))
-    keep_until_commit(call, {Delivery::unknown, why, open.last_status});
-  // Such a redirect can follow the work, so it is no proof for `not-sent`.
-  const bool was_sent_on = open.last_status / 100 == 3 && !is_refusal(open.last_status);
-  if (is_mine(call) && !was_sent_on) call.senders.back().reported = true;
+  call.note_status(open.last_status);
+  if (open.last_status != 0 || is_mine(call)) keep_until_commit(call, {Delivery::unknown, why, call.status});
+  if (is_mine(call)) call.senders.back().reported = true;
   call.stage = CallStage::in_doubt;
   call.effect = open.effect;
-  if (!is_success(call.status)) call.status = open.last_status;
   call.report_follows = !open.report_came;
   call.why = why;
   turn_callers_away(std::move(call), error, text);

@@ -26,6 +26,17 @@ bool led_to(const Call& first, const Call& call) {
          first.digest != call.digest;
 }
 
+bool follows(const Call& first, const Call& call) {
+  return first.print.follow_up == call.digest && first.digest != call.digest;
+}
+
+// A holder of 0.5.0 took a 5xx for an outcome. Nothing bounds the age of such a call's key, so it is not
+// resent.
+bool has_no_outcome(const Call& call, const CallTerms& terms) {
+  return call.effect == Effect::may_have_run && call.status >= 500 && !call.is_to_vm() &&
+         std::ranges::count(terms.final_statuses, call.status) == 0;
+}
+
 // Of a call that takes over the first one's key.
 uint32_t origin_after(const Call& first, const Call& call) {
   if (call.digest != first.print.follow_up) return call.digest == first.digest ? first.print.origin : 0;
@@ -42,19 +53,29 @@ std::string Calls::already_made(const Call& first) {
 }
 
 std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
-  return difference(first.print, first.digest == call.digest || led_to(first, call), request,
-                    terms_of(call.outlet));
+  return difference(first.print, first.digest == call.digest || led_to(first, call) || follows(first, call),
+                    request, terms_of(call.outlet));
 }
 
 void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCall news) {
   const std::string difference = difference_from(first, call, request);
   const bool is_over = first.stage == CallStage::answered && first.callers.empty();
-  // A client that is told to try again may close after the status.
+  if (is_over && difference.empty() && has_no_outcome(first, terms_of(first.outlet))) {
+    first.stage = CallStage::in_doubt;
+    first.why = fmt::format("the service answered with the status {} before an upgrade", first.status);
+    hooks_.note(EventKind::call_in_doubt,
+                fmt::format("{}: call {} is in doubt: {}", first.outlet, to_string(first.id), first.why));
+    book_.put(first, news.request, "");
+    return join(std::move(first), news);
+  }
+  // A client that is told to try again, or elsewhere, may close after the head.
+  const bool is_redirected = follows(first, call) && is_redirect(first.status);
   const bool has_sufficed =
-      first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500);
+      is_redirected ||
+      (first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500));
   const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || has_sufficed);
   if (!difference.empty()) {
-    const bool is_free = was_refused ? !debts_.is_listed(first.debt, true)
+    const bool is_free = was_refused ? is_redirected || !debts_.is_listed(first.debt, true)
                                      : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
     if (!is_free) return refuse(news, CallError::key_reused, key_reused(first, difference));
   } else if (!was_refused &&
@@ -64,9 +85,11 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   if (const std::string why = why_no_room(call); !why.empty())
     return call.effect == Effect::ran ? join(std::move(first), news) : refuse(news, CallError::not_sent, why);
   call.print.origin = origin_after(first, call);
+  // An earlier try may yet follow its redirect. It then joins this one, which might run where it is.
+  if (call.digest == first.digest) call.print.follow_up = first.print.follow_up;
   // Its answer replaces the first one's, but under an id of its own: somebody may have been shown the
   // refusal, and may yet acknowledge that.
-  if (difference.empty()) {
+  if (difference.empty() || is_redirected) {
     call.key_in_pages = first.key_in_pages;
     call.callers.front().replaces = std::exchange(first.ticket, 0);
     first.unattended = false;
@@ -81,7 +104,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
 // A service with keys gives a resend the response that Keel has dropped, while it surely knows the key.
 bool Calls::fetch(Call& call, const Call& first) const {
   if (call.key_header.empty() || first.status == 0 || !clock_.is_set() ||
-      first.clock_series != series_of(call) || led_to(first, call))
+      first.clock_series != series_of(call) || first.digest != call.digest)
     return false;
   Call resend = call;
   resend.effect = Effect::ran;
@@ -161,13 +184,18 @@ bool Calls::check_key(CallId id) {
   Call call = *book_.find(id);
   std::optional<Call> first;
   if (!cache_.attempt([&] { first = pages_->with_key(call.outlet, call.key); })) return false;
-  if (!first) return true;
+  const std::string no_room = open_.at(id).lacks_room ? why_no_room(call) : "";
+  if (!first) {
+    call.effect = Effect::none;
+    if (!no_room.empty()) end_unsent(std::move(call), CallError::not_sent, no_room);
+    return true;
+  }
   const std::string difference =
       difference_from(*first, call, parse_call(book_.request(id)).value_or(CallRequest{}));
   if (!difference.empty()) {
     call.effect = Effect::none;
     end_unsent(std::move(call), CallError::key_reused, key_reused(*first, difference));
-  } else if (fetch(call, *first)) {
+  } else if (no_room.empty() && fetch(call, *first)) {
     call.key_in_pages = true;
     book_.put(std::move(call));
   } else {

@@ -34,8 +34,11 @@ void Calls::leave_flights() {
     if (!call.has_effect || call.senders.empty() || call.is_to_vm()) continue;
     if (is_success(open.last_status)) flight = nullptr;  // That says more than a resend can.
     if (open.state == Open::State::answered) flight = std::make_shared<Flight>(Flight{open.last});
-    if (!flight && open.maybe_sent)
-      flight = std::make_shared<Flight>(Flight{{Delivery::unknown, what_happened(call), open.last_status}});
+    if (!flight && open.maybe_sent) {
+      Call known = call;
+      known.note_status(open.last_status);
+      flight = std::make_shared<Flight>(Flight{{Delivery::unknown, what_happened(call), known.status}});
+    }
     if (flight) {
       context_.left_calls.add(record_.name, {record_.id, id, call.senders.back().generation, open.maybe_sent},
                               flight);
@@ -121,8 +124,7 @@ void Calls::note_late_report(Call call, const CallReport& report) {
       call.senders.back().generation == report.sender && std::exchange(call.report_follows, false);
   const auto sender = std::ranges::find(call.senders, report.sender, &CallSender::generation);
   const std::string host = sender != call.senders.end() ? sender->host.value : "an earlier primary";
-  if (attempt.status != 0 && !is_success(call.status) && (is_awaited || is_success(attempt.status))) {
-    call.status = attempt.status;
+  if ((is_awaited || is_success(attempt.status)) && call.note_status(attempt.status)) {
     call.why +=
         fmt::format(". {} has since said that the service answered with the status {}", host, call.status);
   } else if (is_awaited && attempt.delivery == Delivery::unsent && !report.sent_before && !call.maybe_sent) {

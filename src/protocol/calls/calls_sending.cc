@@ -150,6 +150,7 @@ void Calls::claim(Call& call) {
                     const CallSender& sender) { return is_here(sender) && sender.generation != kept; });
   call.senders.push_back({record_.generation, context_.self()});
   call.report_follows = false;
+  call.pause = {};
 }
 
 // Without keys, a failover would leave a claimed call in doubt. So one that has to wait is nobody's.
@@ -185,6 +186,11 @@ void Calls::step(const Call& call) {
   if (call.has_effect && call.key_header.empty()) {
     if (!has_its_turn(call)) {
       give_up_claim(call);
+      if (const Duration pause = routes_[call.outlet].pause; call.pause != pause) {
+        Call waiting = call;
+        waiting.pause = pause;
+        book_.put(std::move(waiting));
+      }
       return schedule(id, now + timing::kRetry);
     }
     if (!is_mine(call) && !has_connection(call)) return dial(id, *outlet);
@@ -324,11 +330,10 @@ void Calls::try_again(const Call& call) {
   Open& open = open_.at(id);
   Attempt& last = open.last;
   last.response = {};
-  if (is_success(last.status)) {  // A later holder must know of that, whatever its own attempts get.
-    Call paid = call;
-    paid.status = last.status;
-    book_.put(std::move(paid));
-  }
+  // A later holder must know of these, whatever its own attempts get.
+  if (Call noted = call; noted.note_status(last.status) &&
+                         (is_success(noted.status) || (noted.was_sent_on() && call.effect != Effect::ran)))
+    book_.put(std::move(noted));
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
   if (!has_left && last.why.empty()) return schedule(id, now);

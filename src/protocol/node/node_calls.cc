@@ -47,6 +47,9 @@ tl::unexpected<Error> unproven(const Call& call, const std::string& why) {
 // A daemon keeps an answer only in its memory until that is committed.
 Result<> check_reports(const Call& call) {
   if (call.is_to_vm() || call.lacks_senders || call.senders.empty()) return unproven(call, call.why);
+  if (call.was_sent_on())
+    return unproven(call,
+                    fmt::format("an attempt got the status {}, which can follow the work", call.status));
   const auto silent = std::ranges::find(call.senders, false, &CallSender::reported);
   if (silent == call.senders.end()) return {};
   return unproven(call, fmt::format("{} may have had its answer, and can no longer say", silent->host));
