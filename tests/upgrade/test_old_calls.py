@@ -71,7 +71,7 @@ def test_a_stored_5xx_is_no_outcome(relay, outlet):
     [call] = vm.calls()
     assert (call["state"], call["status"], len(place.arrivals)) == ("in_doubt", 503, 1)
     resolve = f"/v1/vms/{vm.name}/calls?resolve={call['id']}&as=not-sent&without_proof=true"
-    assert c.call("POST", resolve, via=[NEW], patience=30)[0] == 200
+    assert c.call("POST", resolve, via=[NEW], patience=30).status == 200
     assert (vm.call(place, key="k").verdict, len(place.arrivals)) == ((201,), 2)
 
 
