@@ -1,6 +1,7 @@
 """What a restart takes for a moment at which a service can be ended, and what it lists regardless."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,6 +10,7 @@ from harness import wait_for
 from https_receiver import Gate, Receiver, response
 from open_bugs import open_bug
 from test_restart import REFUSED, keel
+from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
 
@@ -23,7 +25,8 @@ def test_a_service_is_not_ended_unnoticed_between_the_swaps_of_a_transfer(till, 
     till.ask("/transfer")
     till.wait(lambda vm: vm["swaps_issued"] > 4)
     assert till.refusal() == "swaps_owed"
-    assert till.refusal("--finish-within", 0.5, "--grace", 0) == "held"
+    with stalled_bank(c):  # Or it could be ended just between two transfers.
+        assert till.refusal("--finish-within", 0.5, "--grace", 0) == "held"
     till.wait(lambda vm: vm["swaps_issued"] == vm["swaps_answered"])
     booked = exported_file(c, till.name, "/ledger", tmp_path / "export").split()
     listed = [swap.get("value") for swap in c.keel("vm", "swaps", till.name)["swaps"]]
@@ -85,7 +88,6 @@ def test_outcomes_that_were_read_long_ago_are_counted(till):
     assert sum(swap.get("unlisted", 1) for swap in listed) == c.vm(till.name)["swaps_issued"] > len(listed)
 
 
-@open_bug("a payment that was read and never booked does not hold the next program, which repeats it")
 def test_a_successor_does_not_repeat_a_payment_that_was_read_and_never_booked(till):
     till.ask("/note?alice")
     till.ask("/ponder?alice")
@@ -93,3 +95,59 @@ def test_a_successor_does_not_repeat_a_payment_that_was_read_and_never_booked(ti
     till.ask("/health")
     till.restart("--env", "QUEUE_FIRST=1", "--up-after", 0)
     assert swapped(till.c) == ["alice"]
+
+
+def ponder_over_a_noted_payment(till):
+    till.ask("/note?alice")
+    till.ask("/ponder?alice")
+    till.await_console("pondering")
+    till.ask("/health")
+
+
+def test_a_service_that_keeps_books_is_not_ended_before_it_has_written_to_them(till):
+    ponder_over_a_noted_payment(till)
+    assert till.refusal() == "swaps_owed"
+    assert keel(till.c, "vm", "delete", till.name).returncode == REFUSED
+
+
+def test_a_crash_before_that_holds_the_next_program(till):
+    ponder_over_a_noted_payment(till)
+    till.crash()
+    till.wait(lambda vm: vm["owed_swaps"] == 1 and vm["program"]["restarts"] == 1)
+    assert (till.refusal(), swapped(till.c)) == ("held", ["alice"])
+
+
+def test_a_request_that_sleeps_between_two_payments_is_not_abandoned(till):
+    with ThreadPoolExecutor() as pool:
+        pool.submit(keel, till.c, "vm", "send", till.name, "", "--path", "/linger")
+        till.await_console("pondering")
+        till.ask("/health")
+        refusals = [till.refusal(), till.refusal("--finish-within", 0, "--grace", 0)]
+    assert refusals == ["swaps_owed", "held"]
+
+
+def poll_after_a_payment(path, delay, receiver, folder):
+    till = caller_whose_reads(lambda _: time.sleep(delay) or response(204, b""), receiver, folder)
+    till.ask(path)
+    wait_for(lambda: len(receiver.arrivals["/v1/credit"]) > 3, "the poll's renewals")
+    return till
+
+
+def test_long_polls_between_two_payments_are_no_idle_moment(receiver, root):  # noqa: F811
+    till = poll_after_a_payment("/watch", 1, receiver, root)
+    assert till.refusal() == "swaps_owed"
+    assert keel(till.c, "vm", "delete", till.name).returncode == REFUSED
+
+
+@pytest.mark.parametrize("delay", [0.2, 1])
+def test_polls_after_a_booked_payment_are_one_however_short(receiver, root, delay):  # noqa: F811
+    till = poll_after_a_payment("/follow?alice", delay, receiver, root)
+    assert (till.restart().returncode, till.booked()) == (0, ["alice"])
+
+
+@open_bug("a write about something else passes for the booking of a payment, which the next program repeats")
+def test_a_successor_does_not_repeat_an_unbooked_payment_after_another_write(till):
+    ponder_over_a_noted_payment(till)
+    till.ask("/note?bob")
+    till.restart("--env", "QUEUE_FIRST=1", "--up-after", 0)
+    assert swapped(till.c).count("alice") == 1

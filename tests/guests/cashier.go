@@ -8,6 +8,9 @@
 //	/check     answers, sends its outlet a GET, and then pays
 //	/ponder    answers, pays, and books only an hour later
 //	/dawdle    pays, and pays again and answers an hour later
+//	/linger    makes a debit, and an hour later a credit, books both and answers
+//	/watch     answers, makes a debit, and keeps sending its outlet a GET, as if for the moment to credit
+//	/follow    answers, pays, and keeps sending its outlet a GET, as if for more work
 //	/convert   answers, and makes a debit, sends its outlet a GET, makes a credit and books both
 //	/transfer  answers, and makes transfers of two payments each, for ever
 //	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set. It takes $CREDIT_MS
@@ -91,6 +94,12 @@ func poll(client http.Client) {
 	}
 }
 
+func watch() {
+	for {
+		look(http.Client{})
+	}
+}
+
 func sleepFor(variable string) {
 	wait, _ := time.ParseDuration(os.Getenv(variable) + "ms")
 	time.Sleep(wait)
@@ -113,6 +122,15 @@ func main() {
 			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
 		},
 		"/dawdle": func(name string) { pay(name); time.Sleep(time.Hour); pay(name) },
+		"/linger": func(string) {
+			send("debit")
+			fmt.Println("pondering")
+			time.Sleep(time.Hour)
+			send("credit")
+			book("debit credit")
+		},
+		"/watch":  func(string) { go func() { send("debit"); watch() }() },
+		"/follow": func(name string) { go func() { pay(name); watch() }() },
 		"/convert": func(string) {
 			go func() { send("debit"); look(http.Client{}); send("credit"); book("debit credit") }()
 		},

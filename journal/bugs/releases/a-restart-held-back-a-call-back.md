@@ -17,4 +17,8 @@ an ordinary service from ever finishing. The time decides only when the restart 
 call to the ending VM, and the program was killed with a confirmed payment unmade. Nothing outside the callee's program shows which of its calls a handler waits for, so that was undone: a restart that waits loses nothing.
 Failing the call back, as Linux would, has the same flaw, since any other call must wait for the next program.
 
+**Why no fix exists.** Take two callees, each with this VM's call open and one call of its own waiting here. In one a handler made that call, and in the other a background thread did, while the handler sleeps and will answer.
+A runtime that runs both on one thread makes the same system calls for them, until that answer. The wait can end in only three ways: the program is killed, its call fails, or the callee's call fails. Each can lose a confirmed payment
+with the second callee. The program cannot be given its port back, and its successor cannot share its disk.
+
 **Test.** `test_a_restart_lets_in_the_call_back_for_which_a_request_waits` and the two after it in tests/test_pending_output.py.

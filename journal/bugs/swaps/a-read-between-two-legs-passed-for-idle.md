@@ -7,10 +7,9 @@
 **Cause.** A thread that waits for a GET is blocked with nothing owed. That was the program's only idle moment, so the restart found it every time.
 
 **Fix.** A read that follows an outcome, with no idle moment in between, keeps the program from being idle until it is answered. The debit so stays owed, and also holds the next program after a kill or a crash.
-Counting every open read was considered, but a service with a long poll could then never restart. For the same reason a read does not count if it renews one that ended late with no payment in between,
-or if its path has been polled in that way and has not answered quickly since. For the kernel of 0.5.0, the holder counts each open read that renews no poll.
+Counting every open read was considered, but a service with a long poll could then never restart. For the same reason a read does not count if it [only renews a poll](a-slow-read-passes-for-a-long-poll.md).
+For the kernel of 0.5.0, the holder counts each open read that renews no poll.
 
-**Cost.** A program that begins a poll straight after a payment is refused until it has renewed that poll once. A transfer that waits by a renewed long poll
-[looks finished](a-read-outcome-was-on-no-list.md), as one that sleeps does.
+**Cost.** A program that begins a poll straight after a payment is refused until it has renewed that poll once.
 
-**Test.** `test_a_read_between_two_payments_is_no_idle_moment` and the test after it.
+**Tests.** `test_a_read_between_two_payments_is_no_idle_moment` and the test after it, and tests/upgrade/test_old_reads.py for the kernel of 0.5.0.

@@ -17,8 +17,7 @@ tell them apart. A rule that holds the successor of the second so holds that of 
 paid. So a `read` entry informs and does not hold, and a successor that does not reconcile can repeat such a payment. Nor can a bounded list name them
 all, so the rest are counted.
 
-A narrower rule was considered too: hold only if the program has neither written to its disk nor replied since it read the outcome. But a program that drops
-an outcome usually logs the timeout, and other threads write and reply all the while, so it would miss real cases. It would also hold every worker whose only books are the bank's.
+Where a program provably has recorded nothing, and there is reason to expect that it will, the outcome [now stays owed](a-sleeping-program-was-ended-before-it-booked.md).
 
 **Cost.** Up to about 0.7 MiB of a guest's memory and of its state. The list is no longer empty after a restart.
 

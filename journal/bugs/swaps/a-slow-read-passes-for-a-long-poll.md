@@ -4,11 +4,13 @@
 
 **How it showed.** A thread made a debit, a GET and a credit. A plain restart or delete during the GET exited with 0 if two earlier GETs of that path had taken 0.5 s, or if the GET retried one that had timed out.
 
-**Cause.** `PolledPaths` guesses from times and paths which reads are long polls, so that a service which polls can be restarted. It took a closed connection for a late answer, and its verdict on a path outlasted payments.
+**Cause.** The kernel guessed from times and paths which reads are long polls, so that a service which polls can be restarted. It took a closed connection for a late answer, and its verdict on a path outlasted payments.
 
-**Fix.** A read is a poll only if it renews one that was really answered late, since the last payment. A program that polls so between two payments
-still passes for idle, as one that sleeps there does.
+**Fix.** At first a read was a poll only if it renewed one that had taken over 0.4 s, since the last payment. A long poll between two payments still passed. Now no time counts.
+A read is idleness if it repeats the path and query of one that was answered with no error, since the last payment, and the program [can have recorded](a-sleeping-program-was-ended-before-it-booked.md) all its payments.
 
-**Cost.** A program that pays for each piece of news is idle only once a poll has brought none. Until then its plain restart is refused.
+**What remains.** A program that writes a file after its debit, and then polls for the moment to credit, is like one that books a payment and polls for the next. Quick polls of that kind used to keep it from being ended, and no longer do.
 
-**Test.** tests/test_slow_reads.py.
+**Cost.** A program that pays for each piece of news is idle only once it has recorded that and a poll has brought none. One whose query changes with every poll must also pause once.
+
+**Tests.** tests/test_slow_reads.py, and `test_long_polls_between_two_payments_are_no_idle_moment` with the test after it.

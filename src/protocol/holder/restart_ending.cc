@@ -210,11 +210,12 @@ Result<> Restart::may_end_program() const {
             which, service ? " acknowledge its swaps with `keel vm swaps`, or" : "");
       }
       const bool only_busy = has_swaps && !is_owed(*primary_.owing_, absent_caller::in(devices()));
-      return fail(Errc::busy, reason::kSwapsOwed,
-                  "the old program {}{}, and was left as it is. Try again later,{} or end it regardless with "
-                  "`--finish-within`",
-                  only_busy ? "has made swaps and does not come to rest" : "waits for the outcome of a swap",
-                  which, acknowledge);
+      return fail(
+          Errc::busy, reason::kSwapsOwed,
+          "the old program {}{}{}, and was left as it is. Try again later,{} or end it regardless with "
+          "`--finish-within`",
+          only_busy ? "has made swaps and does not come to rest" : "waits for the outcome of a swap", which,
+          service && !only_busy ? " or has yet to record it" : "", acknowledge);
     }
   }
   // A stopped guest keeps its open requests for when it is started.

@@ -9,6 +9,7 @@
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/shared_mappings.h"
 #include "kernel/services/processes/process_memory.h"
+#include "kernel/services/unbooked.h"
 
 namespace keel::kernel {
 namespace {
@@ -16,22 +17,29 @@ namespace {
 // A transaction's blocks wait in the kernel's memory, so a long write is several.
 constexpr size_t kMostAtOnce = 256 * KiB;
 
+// False if the file has no name, so that the change ends with the program.
 template <class Steps>
-void change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps) {
+bool change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps) {
+  bool has_name = false;
   change_file(file, first, end, [&] {
     steps();
     drop_set_ids(file);
+    has_name = volume().status(file).st_nlink > 0;
   });
+  if (has_name) unbooked::note_files_changed();
+  return has_name;
 }
 
 // As in Linux, a disk that is nearly full takes as much as fits. So does memory.
-size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
+size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes, bool is_cache) {
   const size_t in_first_block = files::kBlockSize - offset % files::kBlockSize;
   for (bytes = bytes.substr(0, kMostAtOnce);;
        bytes = bytes.substr(0, std::max(bytes.size() / 2, in_first_block))) {
     try {
       check_memory_for_mapped(file, offset, bytes.size());
-      change_content(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
+      const bool lasts =
+          change_content(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
+      if (lasts && !is_cache) unbooked::note_data_written();
       return bytes.size();
     } catch (const Failure& refusal) {
       if ((refusal.error != ENOSPC && refusal.error != ENOMEM) || bytes.size() <= in_first_block) throw;
@@ -147,7 +155,7 @@ int64_t DiskFile::read_at(std::span<char> out, uint64_t offset) {
 int64_t DiskFile::write_at(std::string_view bytes, uint64_t offset) try {
   if (bytes.empty()) return 0;
   if ((flags & O_APPEND) != 0) offset = status().st_size;
-  const size_t count = write_some(inode, offset, bytes);
+  const size_t count = write_some(inode, offset, bytes, is_cache);
   write_mapped(inode, offset, bytes.substr(0, count));
   return static_cast<int64_t>(count);
 } catch (const Failure& refusal) {
@@ -171,9 +179,12 @@ int64_t DiskFile::seek(int64_t offset, int whence) {
 struct stat DiskFile::status() const {
   struct stat status = volume().status(inode);
   if (status.st_nlink != 0 || status.st_size != 0) return status;
-  const int64_t lost = call_runner(vm::KernelCall::stood_still_since, nanoseconds_in(status.st_ctim));
-  for (timespec* time : {&status.st_ctim, &status.st_mtim})
+  const int64_t touched = nanoseconds_in(status.st_ctim);
+  for (timespec* time : {&status.st_ctim, &status.st_mtim}) {
+    const bool is_monotonic = time->tv_sec <= now() / kSecond;  // Later gunicorns write that clock there.
+    const int64_t lost = call_runner(vm::KernelCall::stood_still_since, touched, is_monotonic);
     time->tv_sec += std::max<int64_t>(lost, 0) / kSecond;
+  }
   return status;
 }
 

@@ -10,6 +10,7 @@
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/release.h"
 #include "kernel/services/processes/process_memory.h"
+#include "kernel/services/unbooked.h"
 #include "kernel/sockets/socket.h"
 #include "kernel/special_files.h"
 #include "protocol/program/image_variables.h"
@@ -108,12 +109,14 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   if (target.special) return (flags & O_DIRECTORY) != 0 ? -ENOTDIR : add_descriptor(target.special, flags);
   if (target.is_missing() && (flags & O_CREAT) == 0) return -ENOENT;
   const Inode inode = target.inode;
-  FilePointer file;
+  std::shared_ptr<DiskFile> file;
   const auto open = [&](Inode opened) {
     file = std::make_shared<DiskFile>(opened, flags & ~kOnlyForOpening);
   };
   if (inode == 0) {
     change([&] { open(make_own(place, S_IFREG | without_umask(mode))); });
+    file->is_cache = place.name.find(".pyc") != std::string::npos;  // It is written under a longer name.
+    unbooked::note_files_changed();
     return add_descriptor(std::move(file), flags);
   }
   const mode_t found = volume().status(inode).st_mode;

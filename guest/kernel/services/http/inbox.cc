@@ -12,6 +12,7 @@
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/owed.h"
 #include "kernel/services/http/unread_bytes.h"
+#include "kernel/services/unbooked.h"
 #include "kernel/threads.h"
 #include "protocol/limits.h"
 
@@ -32,12 +33,12 @@ struct Request {
 };
 struct Running {
   uint64_t ticket = 0;
+  uint64_t number = 0;  // As in unbooked.h.
   size_t reply_limit = 0;
   std::optional<HttpConnection> connection;
   std::optional<int64_t> short_since;  // Of memory for its response.
   size_t size = 0;
   std::weak_ptr<void> unread;  // Its charge.
-  uint64_t accepted_before = 0;
 };
 struct Offer {
   SocketPointer socket;
@@ -53,7 +54,6 @@ keel_owner owner;
 bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
 std::list<Running> running;
-uint64_t accepted_count = 0;
 size_t most_descriptors = kMostDescriptors;  // The limit of the process that last accepted, as it was then.
 std::optional<Reaction> on_change;
 std::optional<Request> taken;  // And not yet accepted, for want of memory.
@@ -115,6 +115,12 @@ bool take_event(bool outcomes_only) {
   return true;
 }
 
+void end_request(std::list<Running>::iterator request, bool answered) {
+  const uint64_t number = request->number;
+  running.erase(request);
+  unbooked::note_request_ended(number, answered, running.empty() ? 0 : running.front().number);
+}
+
 void advance(std::list<Running>::iterator request) {
   HttpConnection& connection = *request->connection;
   try {
@@ -126,7 +132,7 @@ void advance(std::list<Running>::iterator request) {
     if (now() - *request->short_since < kWaitForMemory) throw;
     reply(request->ticket, no_memory_reply);
   }
-  running.erase(request);
+  end_request(request, true);
   on_change->soon();
 }
 
@@ -152,7 +158,7 @@ bool on_accept() try {
   added->size = size;
   added->unread = charge;
   socket->send_whole(std::move(request.text), std::move(charge));
-  added->accepted_before = accepted_count++;
+  added->number = unbooked::note_request();
   running.splice(running.end(), fresh);
   taken.reset();
   return true;
@@ -182,8 +188,10 @@ void make_offer() {
 
 void look() {
   while (take_event(true)) continue;
-  for (int64_t ticket = 0; (ticket = call_runner(KernelCall::take_abandoned)) > 0;)
-    running.remove_if([&](const Running& request) { return request.ticket == as_word(ticket); });
+  for (int64_t ticket = 0; (ticket = call_runner(KernelCall::take_abandoned)) > 0;) {
+    const auto request = std::ranges::find(running, as_word(ticket), &Running::ticket);
+    if (request != running.end()) end_request(request, false);
+  }
 
   if (offer && (*offer->socket->events() & (POLLHUP | POLLRDHUP)) != 0)
     offer.reset();  // Its listener closed.
@@ -228,6 +236,7 @@ void start_http() {
     if (!serving && find_listener(port)) {
       call_runner(KernelCall::serving);
       serving = started = true;
+      unbooked::note_listening();
     }
     if (started) look();
   });
@@ -245,12 +254,11 @@ const AtStart kAtStart(start_http);
 
 }  // namespace
 
-uint64_t requests_accepted() { return accepted_count; }
+uint64_t requests_accepted() { return unbooked::latest_request(); }
 
 uint64_t latest_open_ticket(uint64_t accepted) {
-  const auto latest = std::find_if(running.rbegin(), running.rend(), [&](const Running& request) {
-    return request.accepted_before < accepted;
-  });
+  const auto latest = std::find_if(running.rbegin(), running.rend(),
+                                   [&](const Running& request) { return request.number <= accepted; });
   return latest != running.rend() ? latest->ticket : 0;
 }
 

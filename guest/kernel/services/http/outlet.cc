@@ -72,6 +72,10 @@ struct Answer {
 
   bool is_ready() const { return swap->large ? swap->large->has_part() : !swap->response.empty(); }
 
+  bool is_error() const {
+    return swap->response.starts_with("HTTP/1.1 4") || swap->response.starts_with("HTTP/1.1 5");
+  }
+
   std::string_view connection_line() const {
     return closes ? "Connection: close\r\n" : names_connection ? "Connection: keep-alive\r\n" : "";
   }
@@ -172,13 +176,11 @@ class Client final : public SocketServer {
       next.end = bytes_queued_ += next.swap->large ? begin_large(next) : next.add_to(unsent_);
       if (next.takes_two_reads) socket_->shorten_next_read();
       if (next.call && !asleep_.is_linked()) owed::all_blocked().add(asleep_);
+      if (open_read_ && !next.is_error()) open_read_->note_answered();
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
-    if (open_read_ && unanswered_.empty() && unsent_.empty() && !large_) {
-      open_read_->note_answered();
-      open_read_.reset();
-    }
+    if (unanswered_.empty() && unsent_.empty() && !large_) open_read_.reset();
     if (!paused_ && std::exchange(full_, false)) socket_->wake_writer();
     if (closing_ && unanswered_.empty() && unsent_.empty() && !large_ && !std::exchange(closed_, true))
       socket_->shutdown(SHUT_WR);
@@ -295,8 +297,7 @@ class Client final : public SocketServer {
       }
       if (next.swap->response.empty()) next.call = {desk->second.outlet(), next.swap->number};
       if (next.swap->is_outcome) next.gives = next.call;
-      if (next.call && !next.gives && !open_read_)
-        open_read_.emplace(std::string_view(target).substr(0, query));
+      if (next.call && !next.gives && !open_read_) open_read_.emplace(target);
     } else if (body_.size() > kMostFormBytes) {
       next.swap = answered(response_text(http::status::payload_too_large, ""));
     } else if (book == books_by_path.end()) {

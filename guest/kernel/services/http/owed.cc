@@ -7,8 +7,9 @@
 #include <map>
 
 #include "kernel/clocks.h"
-#include "kernel/services/http/polled_paths.h"
+#include "kernel/services/http/answered_reads.h"
 #include "kernel/services/http/retry_habits.h"
+#include "kernel/services/unbooked.h"
 #include "kernel/threads.h"
 #include "protocol/ports/consumed.h"
 #include "vm/call_frames.h"
@@ -37,6 +38,7 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   bool reader_went_on = false;
   int reader = 0;
   uint64_t readers_process = 0;  // Its serial.
+  uint64_t latest_request = unbooked::latest_request();
   int64_t doubted_until = 0;
   int64_t closed_at = 0;  // Its connection, unless it has been asked for since.
   int64_t wait = 0;       // From the request until then.
@@ -70,7 +72,7 @@ bool has_read_since_idle = false;  // An outcome.
 bool has_left_a_call = false;
 bool has_dropped_a_response = false;
 RetryHabits habits;
-PolledPaths polled_paths;
+AnsweredReads answered_reads;
 bool said_owed = false;
 
 // A checkpoint can fall between any two instructions, and the runner must then find all that is owed.
@@ -206,7 +208,8 @@ void count_instead_of_listing(bool may_grow) {
 void consume(bool whatever_the_reader_did) {
   for (auto next = read.begin(); next != read.end();) {
     Entry& entry = *next++;
-    if (!whatever_the_reader_did && !entry.reader_went_on) continue;
+    if ((!whatever_the_reader_did && !entry.reader_went_on) || unbooked::has(entry.shown.swap.serial))
+      continue;
     const Thread* reader = find_thread(entry.reader);
     keep_as_consumed(entry);
     if (!has_taken_term() && reader != nullptr && reader->parked) {
@@ -248,7 +251,10 @@ bool equals_one_that_was_read(const Entry& call) {
 }
 
 void note_asked_again(Entry& entry) {
-  if (entry.closed_at != 0) habits.note_retry_after(now() - std::exchange(entry.closed_at, 0));
+  if (entry.closed_at == 0) return;
+  const int64_t pause = now() - std::exchange(entry.closed_at, 0);
+  const bool was_only_unbooked = entry.stage == Stage::read && unbooked::has(entry.shown.swap.serial);
+  was_only_unbooked ? habits.note_surprise(entry.wait, pause) : habits.note_retry_after(pause);
 }
 
 void note_if_consumed(const auto& is_asked_for) {
@@ -371,13 +377,12 @@ HeldBack::HeldBack() { ++writers_held_back; }
 
 HeldBack::~HeldBack() { --writers_held_back; }
 
-OpenRead::OpenRead(std::string_view path) : path_(std::hash<std::string_view>()(path) | 1), began_(now()) {
-  if (!polled_paths.begin(path_, serials) && has_read_since_idle) amid_transfer_.emplace();
+OpenRead::OpenRead(std::string_view target) : target_(std::hash<std::string_view>()(target) | 1) {
+  const bool only_polls = answered_reads.is_renewal(target_, serials) && !unbooked::any_is_unrecorded();
+  if (has_read_since_idle && !only_polls) amid_transfer_.emplace();
 }
 
-OpenRead::~OpenRead() { polled_paths.end(path_, serials, answered_after_); }
-
-void OpenRead::note_answered() { answered_after_ = now() - began_; }
+OpenRead::~OpenRead() { answered_reads.note_end(target_, serials, answered_); }
 
 WaitQueue& all_blocked() {
   static WaitQueue queue;
@@ -389,6 +394,7 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::open) return;
   entry->shown.swap.verdict = static_cast<uint32_t>(verdict);
+  if (verdict == SwapVerdict::made) unbooked::note_paid(entry->shown.swap.serial, entry->latest_request);
   move_to(Stage::unread, *entry);
   count_instead_of_listing(may_grow);
 }
@@ -422,7 +428,10 @@ void note_closed_after(Name name, int64_t wait) {
 }
 
 void note_end(Ending ending) {
-  if (ending == Ending::success) end_doubts(kNever);
+  if (ending == Ending::success) {
+    end_doubts(kNever);
+    unbooked::note_finished();
+  }
   const bool answers_term = ending == Ending::failure && has_taken_term();
   if (ending == Ending::failure && !answers_term) owe_those_set_aside(first_process());
   if (answers_term) note_gone_on(current_thread());
