@@ -14,12 +14,13 @@ from upgrade.test_old_roots import upgrade_together
 from upgrade.test_rolling import PLACES, site  # noqa: F401
 
 
+@pytest.mark.parametrize("policy", ["never", "on-failure"])
 @pytest.mark.parametrize("site", ["0.4.0"], indirect=True)
-def test_what_may_be_a_batch_is_restarted_only_once_it_has_a_kind(site, tmp_path):  # noqa: F811
+def test_what_may_be_a_batch_is_restarted_only_once_it_has_a_kind(site, tmp_path, policy):  # noqa: F811
     c = site.cluster
     shutil.copy(STARTER, root := filer_root(tmp_path / "root"))
     program = ["vm", "--program", "/starter", "--up-after", 0.1]
-    site.keel("vm", "create", *program, "--root", root, "--disk", 32, *PLACES, "--",
+    site.keel("vm", "create", *program, "--root", root, "--disk", 32, "--restart", policy, *PLACES, "--",
               "swap=alice", "sleep=600000")
     c.wait_for_vm("vm", lambda vm: vm["swaps_answered"] == 1)
     upgrade_together(site)

@@ -6,7 +6,8 @@
 
 **Cause.** 0.4.0 had no kinds, so nothing refused the restart.
 
-**Fix.** The steps change places. A restart is also refused if it would begin the same undeclared program again, and that has an old kernel, has made swaps, and has no port, policy or client.
+**Fix.** The steps change places. A restart is also refused if it would begin the same undeclared program again, and that has an old kernel, has made swaps, and has no port or client.
+At first any restart policy exempted it, and a tester (a model) had a batch with `on-failure` paid twice. Now only `always` does, under which a batch would run again anyway.
 
 **Cost.** Such a worker needs `--kind worker` first.
 

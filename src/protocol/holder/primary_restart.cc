@@ -31,7 +31,7 @@ tl::unexpected<Error> already_restarting() {
 // Releases before 0.5.0 had no kinds, and an upgrade asks for a restart of all that they started.
 bool may_be_unfinished_batch(const Program& old, const Program& next) {
   return work::may_be_job(old) && declared::kind(old.environment).empty() &&
-         restart_policy::of(old.environment) == restart_policy::kNever && work::may_be_job(next) &&
+         restart_policy::of(old.environment) != restart_policy::kAlways && work::may_be_job(next) &&
          work::task_of(old) == work::task_of(next);
 }
 
