@@ -18,7 +18,7 @@ uint64_t requests = 0;
 uint64_t oldest_open_request = 0;
 bool is_listening = false;
 bool keeps_books = false;
-bool has_other_payment = false;  // Unrecorded too, but with no sign to expect.
+uint64_t changes = 1;
 
 }  // namespace
 
@@ -41,26 +41,21 @@ void note_listening() { is_listening = true; }
 
 void note_files_changed() {
   payments = {};
-  has_other_payment = false;
+  ++changes;
 }
+
+uint64_t file_changes() { return changes; }
 
 void note_data_written() { keeps_books = is_listening; }
 
-void note_paid(uint64_t serial, uint64_t latest_request) {
+bool add(uint64_t serial, uint64_t latest_request) {
   const bool may_be_awaited = oldest_open_request != 0 && oldest_open_request <= latest_request;
-  if (!may_be_awaited && !keeps_books) {
-    has_other_payment = true;
-    return;
-  }
+  if (!may_be_awaited && !keeps_books) return false;
   Payment& first_to_go = *std::ranges::max_element(payments, {}, &Payment::last_request);
   if (latest_request < first_to_go.last_request) first_to_go = {serial, latest_request};
+  return true;
 }
 
 bool has(uint64_t serial) { return std::ranges::count(payments, serial, &Payment::serial) > 0; }
-
-bool any_is_unrecorded() {
-  return has_other_payment ||
-         std::ranges::any_of(payments, [](const Payment& one) { return one.serial != 0; });
-}
 
 }  // namespace keel::kernel::unbooked

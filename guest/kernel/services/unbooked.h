@@ -22,14 +22,11 @@ void note_request_ended(uint64_t request, bool answered, uint64_t oldest_open);
 void note_listening();
 void note_files_changed();
 void note_data_written();
-inline void note_finished() {
-  note_files_changed();
-}  // By exiting with 0, a program answers for all it has read.
+uint64_t file_changes();  // From 1.
 
-// `latest_request` is as of the moment when the program asked for the payment.
-void note_paid(uint64_t serial, uint64_t latest_request);
+// For a payment that was made. `latest_request` is as of the moment when the program asked for it. False if
+// there is no sign to expect.
+bool add(uint64_t serial, uint64_t latest_request);
 bool has(uint64_t serial);
-// Whether any outcome lacks both signs, even if there is no reason to expect one.
-bool any_is_unrecorded();
 
 }  // namespace keel::kernel::unbooked

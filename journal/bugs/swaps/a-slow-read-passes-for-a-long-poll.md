@@ -6,11 +6,15 @@
 
 **Cause.** The kernel guessed from times and paths which reads are long polls, so that a service which polls can be restarted. It took a closed connection for a late answer, and its verdict on a path outlasted payments.
 
-**Fix.** At first a read was a poll only if it renewed one that had taken over 0.4 s, since the last payment. A long poll between two payments still passed. Now no time counts.
-A read is idleness if it repeats the path and query of one that was answered with no error, since the last payment, and the program [can have recorded](a-sleeping-program-was-ended-before-it-booked.md) all its payments.
+**Fix.** At first a read was a poll only if it renewed one that had taken over 0.4 s, since the last payment. A long poll between two payments still passed.
+A tester (a model) found that the retry of a slow 504 did too, and a read whose path another client had just read. A read that was sent beside the debit never counted. And a poll that did count kept every later outcome owed, so an idle service was refused its restart.
+
+Now no time counts, and each read holds only the outcomes that may be its transfer's (guest/kernel/services/http/open_read.h). One that repeats the path and query of a read that has just been answered with no error
+lets go of those that the program [can have recorded](a-sleeping-program-was-ended-before-it-booked.md).
 
 **What remains.** A program that writes a file after its debit, and then polls for the moment to credit, is like one that books a payment and polls for the next. Quick polls of that kind used to keep it from being ended, and no longer do.
 
 **Cost.** A program that pays for each piece of news is idle only once it has recorded that and a poll has brought none. One whose query changes with every poll must also pause once.
+An unrelated poll that begins just as an outcome is read holds that until it is answered.
 
 **Tests.** tests/test_slow_reads.py, and `test_long_polls_between_two_payments_are_no_idle_moment` with the test after it.

@@ -14,6 +14,7 @@
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/inherited.h"
 #include "kernel/services/http/large_response.h"
+#include "kernel/services/http/open_read.h"
 #include "kernel/services/http/owed.h"
 #include "kernel/services/http/swap_book.h"
 #include "kernel/threads.h"
@@ -366,7 +367,7 @@ class Client final : public SocketServer {
   std::optional<owed::HeldBack> paused_;     // Until its body may grow.
   std::optional<HeldWrite> held_write_;      // From either of those, if it is a call.
   UnreadBytes::Charge body_charge_;
-  std::optional<owed::OpenRead> open_read_;
+  std::optional<OpenRead> open_read_;
   Watch asleep_;
   std::list<Answer> unanswered_;
   std::optional<Reaction> decision_;  // Of the first of those.

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "kernel/clocks.h"
-#include "kernel/services/http/answered_reads.h"
+#include "kernel/services/http/open_read.h"
 #include "kernel/services/http/retry_habits.h"
 #include "kernel/services/unbooked.h"
 #include "kernel/threads.h"
@@ -39,6 +39,8 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   int reader = 0;
   uint64_t readers_process = 0;  // Its serial.
   uint64_t latest_request = unbooked::latest_request();
+  uint64_t unrecorded_at = 0;  // It is so while unbooked::file_changes gives this.
+  OpenRead::Outcome bursts;
   int64_t doubted_until = 0;
   int64_t closed_at = 0;  // Its connection, unless it has been asked for since.
   int64_t wait = 0;       // From the request until then.
@@ -68,11 +70,9 @@ uint64_t forgotten_count = 0, consumed_count = 0;
 Entries set_aside;  // Of those.
 bool memory_is_short = false;
 size_t writers_held_back = 0;
-bool has_read_since_idle = false;  // An outcome.
 bool has_left_a_call = false;
 bool has_dropped_a_response = false;
 RetryHabits habits;
-AnsweredReads answered_reads;
 bool said_owed = false;
 
 // A checkpoint can fall between any two instructions, and the runner must then find all that is owed.
@@ -144,6 +144,7 @@ Entry& add_entry(Name name, std::string_view key, std::string_view value, SwapVe
                           .key_size = static_cast<uint32_t>(key.size()),
                           .value_size = static_cast<uint32_t>(value.size())}};
   entry.shown.swap.serial = ++serials;
+  OpenRead::note_payment();
   link(entry);
   return entry;
 }
@@ -205,10 +206,17 @@ void count_instead_of_listing(bool may_grow) {
   }
 }
 
-void consume(bool whatever_the_reader_did) {
+bool may_be_amid_transfer(Entry& entry) {
+  const bool is_unbooked = unbooked::has(entry.shown.swap.serial);
+  return OpenRead::any_holds(entry.bursts, is_unbooked || entry.unrecorded_at == unbooked::file_changes()) ||
+         is_unbooked;
+}
+
+// By exiting with 0, a program answers for all that it has read.
+void consume(bool whatever_the_reader_did, bool has_finished = false) {
   for (auto next = read.begin(); next != read.end();) {
     Entry& entry = *next++;
-    if ((!whatever_the_reader_did && !entry.reader_went_on) || unbooked::has(entry.shown.swap.serial))
+    if ((!has_finished && may_be_amid_transfer(entry)) || (!whatever_the_reader_did && !entry.reader_went_on))
       continue;
     const Thread* reader = find_thread(entry.reader);
     keep_as_consumed(entry);
@@ -296,7 +304,7 @@ void on_process_end(const Process& process, Ending ending) {
 void on_all_blocked(bool blocked) {
   const bool is_idle = blocked && writers_held_back == 0;
   if (is_idle) consume(!has_taken_term());
-  has_read_since_idle = has_read_since_idle && !is_idle;
+  if (is_idle) OpenRead::end_burst();
   while (blocked && all_blocked().release_one()) continue;
   publish(table.blocked, is_idle ? 1 : 0);
 }
@@ -377,13 +385,6 @@ HeldBack::HeldBack() { ++writers_held_back; }
 
 HeldBack::~HeldBack() { --writers_held_back; }
 
-OpenRead::OpenRead(std::string_view target) : target_(std::hash<std::string_view>()(target) | 1) {
-  const bool only_polls = answered_reads.is_renewal(target_, serials) && !unbooked::any_is_unrecorded();
-  if (has_read_since_idle && !only_polls) amid_transfer_.emplace();
-}
-
-OpenRead::~OpenRead() { answered_reads.note_end(target_, serials, answered_); }
-
 WaitQueue& all_blocked() {
   static WaitQueue queue;
   return queue;
@@ -394,7 +395,8 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::open) return;
   entry->shown.swap.verdict = static_cast<uint32_t>(verdict);
-  if (verdict == SwapVerdict::made) unbooked::note_paid(entry->shown.swap.serial, entry->latest_request);
+  if (verdict == SwapVerdict::made && !unbooked::add(entry->shown.swap.serial, entry->latest_request))
+    entry->unrecorded_at = unbooked::file_changes();
   move_to(Stage::unread, *entry);
   count_instead_of_listing(may_grow);
 }
@@ -402,7 +404,7 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
 void note_read(Name name) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::unread) return;
-  has_read_since_idle = true;
+  entry->bursts.read_in = OpenRead::burst();
   entry->reader = current_thread().id;
   entry->readers_process = current_process().serial;
   entry->reader_went_on = false;
@@ -428,14 +430,11 @@ void note_closed_after(Name name, int64_t wait) {
 }
 
 void note_end(Ending ending) {
-  if (ending == Ending::success) {
-    end_doubts(kNever);
-    unbooked::note_finished();
-  }
+  if (ending == Ending::success) end_doubts(kNever);
   const bool answers_term = ending == Ending::failure && has_taken_term();
   if (ending == Ending::failure && !answers_term) owe_those_set_aside(first_process());
   if (answers_term) note_gone_on(current_thread());
-  if (answers_term || ending == Ending::success) consume(ending == Ending::success);
+  if (answers_term || ending == Ending::success) consume(!answers_term, !answers_term);
   drop_those_set_aside();
   // An older host keeps no list, so this line is all that tells of it.
   if ((newest != nullptr || said_owed) && call_runner(KernelCall::set_owed_table, &table) != 0)

@@ -2,7 +2,7 @@
 //
 // An outcome is *open* until the bank has decided, *unread* until the program has read a whole response that
 // gives it, and *read* until all the threads have blocked. Then it is consumed, unless it is still unbooked
-// (unbooked.h). No time ends any of these.
+// (unbooked.h) or a read holds it (open_read.h). No time ends any of these.
 //
 // A runtime that is exiting may stop a thread for good as soon as its read has returned. That thread is then
 // *parked*: it waits for a futex, with no timeout. So does any idle worker, hence two rules:
@@ -53,24 +53,6 @@ struct HeldBack {
   HeldBack(const HeldBack&) = delete;
   HeldBack& operator=(const HeldBack&) = delete;
   ~HeldBack();
-};
-
-// A GET or HEAD that awaits its response. If it follows an outcome with no idle moment in between, it may be
-// a step of a transfer too, and keeps the program from being idle. A long poll would do so for ever. So one
-// that asks again for what was answered does not count, once the program can have recorded all its outcomes.
-class OpenRead {
- public:
-  explicit OpenRead(std::string_view target);
-  OpenRead(const OpenRead&) = delete;
-  OpenRead& operator=(const OpenRead&) = delete;
-  ~OpenRead();
-
-  void note_answered() { answered_ = true; }  // And not with an error, which any step would try again.
-
- private:
-  const uint64_t target_;
-  bool answered_ = false;
-  std::optional<HeldBack> amid_transfer_;
 };
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);
