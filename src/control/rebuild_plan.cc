@@ -25,6 +25,7 @@ struct Traces {
   std::vector<Found> replicas;
   std::vector<Found> witnesses;  // Those, and the VM's replicas that hold no data yet.
   std::vector<Seat> staying;     // Not empty if the members are to be as they were.
+  bool end_unknown = false;      // They cannot be, and damage may have taken the only copy of a commit.
 };
 
 // Of records that do not know of each other, the one with the higher generation was made after a rebuild,
@@ -106,7 +107,6 @@ bool prefer_sound_majority(std::vector<Found>& replicas, std::vector<Found> witn
 // it a sound replica would lose its vote. So all three keep their seats, if it is certain who they are.
 // Damage may also be why a host has no trace of its replica. It will tell the takeover whether it is.
 std::vector<Seat> members_beside_damage(const Traces& traces, const std::map<HostId, HostReport>& reports) {
-  if (traces.replicas.empty()) return {};
   const ReplicaStatus& latest = with_latest_roster(traces.witnesses);
   size_t found = std::ranges::count_if(latest.members, [&](const Seat& seat) {
     return seat.replica != kNoReplica && reports.contains(seat.host) &&
@@ -126,6 +126,30 @@ std::vector<Seat> members_beside_damage(const Traces& traces, const std::map<Hos
     }
   }
   return any_damaged && found == kReplicas ? latest.members : std::vector<Seat>{};
+}
+
+// Whether one who was or may have become a member cannot show how far its log went.
+bool any_end_is_unknown(const std::vector<Found>& witnesses, const std::map<HostId, HostReport>& reports) {
+  const ReplicaStatus& latest = with_latest_roster(witnesses);
+  std::vector<Seat> seats = latest.members;
+  for (const Found& each : witnesses) {
+    if (each.replica->roster == latest.roster)
+      std::ranges::copy(each.replica->proposed, std::back_inserter(seats));
+  }
+  return std::ranges::any_of(seats, [&](const Seat& seat) {
+    if (!seat.replica || seat.replica == kNoReplica || !reports.contains(seat.host)) return false;
+    const auto found = std::ranges::find(witnesses, seat.host, &Found::host);
+    const bool has_trace =
+        found != witnesses.end() && (found->replica->id == seat.replica || found->replica->stamp);
+    return has_trace ? found->replica->end_unknown : reports.at(seat.host).lost_records;
+  });
+}
+
+// A takeover allows for damage only among its members. What it will not see must count here.
+void allow_for_damage(Traces& traces, const std::map<HostId, HostReport>& reports) {
+  if (traces.replicas.empty() || prefer_sound_majority(traces.replicas, traces.witnesses)) return;
+  traces.staying = members_beside_damage(traces, reports);
+  traces.end_unknown = traces.staying.empty() && any_end_is_unknown(traces.witnesses, reports);
 }
 
 // The nearest to that for older hosts: another followed the same holder under the same roster, if it has one.
@@ -182,8 +206,7 @@ struct Planner {
     const Generation generation{highest.value + kGenerationLeap};
     plan.floor = std::max(plan.floor, generation);
     keep_latest_vm(traces);
-    if (!prefer_sound_majority(traces.replicas, traces.witnesses))
-      traces.staying = members_beside_damage(traces, reports);
+    allow_for_damage(traces, reports);
     if (traces.replicas.empty() && !(traces.record && traces.record->goal.deleted)) {
       // A host that was left out may have all of it. It would obey a tombstone, and a missing record deletes
       // nothing.
@@ -242,9 +265,9 @@ struct Planner {
       record.goal.hosts.push_back(host);
     };
     // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
-    const bool complete =
-        include_a_majority(traces.witnesses)
-            .value_or(racks_without_data(traces.replicas) < 2 || include_a_pair(traces.replicas));
+    const bool complete = !traces.end_unknown && include_a_majority(traces.witnesses)
+                                                     .value_or(racks_without_data(traces.replicas) < 2 ||
+                                                               include_a_pair(traces.replicas));
     for (const Seat& member : complete ? traces.staying : std::vector<Seat>{})
       seat(member.host, member.replica, true);
     // Repair parts two of one rack or site later.
@@ -328,7 +351,8 @@ bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostRepo
   const auto voter = std::ranges::find_if(
       traces.replicas, [&](const Found& each) { return record.has_member(each.host, each.replica->id); });
   if (voter != traces.replicas.end() && voter->replica->freshness() < freshest.freshness()) return true;
-  return traces.replicas.size() > 1 &&
+  allow_for_damage(traces, reports);
+  return traces.replicas.size() > 1 && !traces.end_unknown &&
          include_a_majority(traces.witnesses).value_or(include_a_pair(traces.replicas));
 }
 

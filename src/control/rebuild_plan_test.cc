@@ -72,6 +72,58 @@ TEST(RebuildPlan, ADamagedLongestLogLosesItsVoteOnlyToATrustedMajority) {
   }
 }
 
+// All hosts have rebooted. The members are a, b and c, and d is joining.
+class JoiningTest : public testing::Test {
+ protected:
+  JoiningTest() {
+    for (const char* host : {"a", "b", "c", "d"}) {
+      racks_[{host}] = host;
+      reports_[{host}].replicas = {{.name = "vm",
+                                    .vm = {7},
+                                    .id = {racks_.size() + 1},
+                                    .stamp = {1},
+                                    .vouches_for = 5,
+                                    .members = {{{"a"}, {2}}, {{"b"}, {3}}, {{"c"}, {4}}}}};
+    }
+  }
+
+  ReplicaStatus& on(const char* host) { return reports_[{host}].replicas.at(0); }
+  void propose() { on("b").proposed = {{{"d"}, {5}}, {{"c"}, {}}}; }
+  void destroy_end_on(const char* host) {
+    reports_[{host}].lost_records = on(host).copying = on(host).end_unknown = true;
+    on(host).id = {99};
+  }
+  bool needs_force() const {
+    return !plan_rebuild({}, racks_, reports_, {}).value().outcome.no_majority.empty();
+  }
+
+  std::map<HostId, std::string> racks_;
+  std::map<HostId, HostReport> reports_;
+};
+
+TEST_F(JoiningTest, AProposalAloneCostsNothing) {
+  propose();
+  reports_[{"a"}].lost_records = true;  // Long ago.
+  EXPECT_FALSE(needs_force());
+  destroy_end_on("a");
+  EXPECT_TRUE(needs_force());
+}
+
+TEST_F(JoiningTest, ADamagedNewcomerMattersOnceItIsProposed) {
+  destroy_end_on("d");
+  EXPECT_FALSE(needs_force());
+  propose();
+  EXPECT_TRUE(needs_force());
+  reports_[{"d"}].replicas.clear();
+  EXPECT_TRUE(needs_force());
+}
+
+TEST_F(JoiningTest, AFresherNewcomerDoesNotMakeUpForADamagedMember) {
+  on("d").vouches_for = 6;
+  destroy_end_on("a");
+  EXPECT_TRUE(needs_force());
+}
+
 // The VM's freshest replicas were on hosts d and e. Those on a and b are of one generation.
 class StaleReplicasTest : public testing::Test {
  protected:

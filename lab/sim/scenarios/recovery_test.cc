@@ -4,6 +4,7 @@
 #include "protocol/devices/import.h"
 #include "protocol/records/salvage.h"
 #include "sim/scenarios/scenario.h"
+#include "storage/segments/layout.h"
 
 namespace keel::sim {
 namespace {
@@ -334,6 +335,48 @@ TEST_F(Restored, AHostThatSleepsFromOneRebuildToTheNextWritesItsRecordAgain) {
   world.leases.swap(key, world.leases.get(key).revision, std::nullopt);
   begin_rebuild();
   EXPECT_NE(world.leases.get(key).revision, 0);
+}
+
+// Only A and B have the last commit, and D is about to take C's seat.
+TEST_F(Restored, AnOldDiskBesideADamagedOneUndoesNoCommitWhileMembersChange) {
+  const auto snapshot = world.leases.snapshot();
+  bool proposed = false;
+  world.leases.rule = [&](const HostId&, const Entry& entry) {
+    const auto record = decode_record({entry.key, entry.value, 1});
+    if (!record || record->member_on(D.name) == nullptr) return Fate::pass;
+    proposed = true;
+    return Fate::drop;
+  };
+  E.node().change_goal(
+      "vm",
+      [&](const VmRecord&) {
+        return Goal{{A.name, B.name, D.name}};
+      },
+      [](const auto&) {});
+  ASSERT_TRUE(within(10s, [&] { return proposed; }));
+  wait(kPromptly);
+  const auto old = B.disk.files->copy();
+  const auto behind = drop((to(C) | to(D)) & a<Append>());
+  ASSERT_TRUE(answered(clients.send("vm", {.pages = 1}, {&A}), kPromptly));
+  A.lose_power();
+  for (const char* root : storage::segments::kRootNames) ASSERT_TRUE(A.disk.files->remove(root));
+  world.audit.rotten = A.name;
+  A.replace_disk(A.disk.files->copy());
+  B.put_back(old, true);
+  world.leases.rule = nullptr;
+  restore(snapshot);
+  lift(behind);
+
+  const size_t resumed = count(EventKind::resumed);
+  EXPECT_EQ(rebuild().value().no_majority, Names{"vm"});
+  wait(10s);
+  EXPECT_EQ(count(EventKind::resumed), resumed);
+  EXPECT_FALSE(rebuild()) << "`vm recover` would send the operator to another rebuild";
+  const Result<Salvage> salvage = plan();
+  ASSERT_TRUE(salvage) << salvage.error().message;
+  clients.excuse("vm");
+  ASSERT_TRUE(force(world.host(salvage->survivor)));
+  EXPECT_TRUE(becomes(VmState::running));
 }
 
 class OvertakenRebuild : public Restored {
