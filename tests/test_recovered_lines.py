@@ -123,16 +123,10 @@ def test_a_recovered_vm_is_told_of_the_copy_that_replaced_it(start_cluster, tmp_
         assert not review(c, "copy", "--replace", "--withdrawn", "--calls")["held"]
         c.keel("vm", "start", "copy")
         assert review(c, "control", "--replace", "--withdrawn", "--calls")["held"]  # A second copy is told.
-
-        def recover():
-            """It can be refused while the VM's hosts have only just started."""
-            asking = "vm", "recover", "payer", "--json"
-            plan = wait_for(lambda: json.loads(keel(c, *asking).stdout).get("plan"), "a plan", 60)
-            done = keel(c, "vm", "recover", "payer", "--accept-loss", "--plan", plan, "--timeout", 60)
-            print(done.stderr)
-            return c.vm("payer")["generation"] > 1 and done
-
-        recovery = wait_for(recover, "the recovery", 90)
+        asking = "vm", "recover", "payer", "--json"
+        plan = wait_for(lambda: json.loads(keel(c, *asking).stdout).get("plan"), "a plan", 60)
+        recovery = keel(c, "vm", "recover", "payer", "--accept-loss", "--plan", plan, "--timeout", 60)
+        assert c.vm("payer")["generation"] > 1, recovery.stderr
         c.wait_for_vm("payer", lambda vm: vm["protected"] and vm["held_for_calls"])
         report = review(c, "payer", "--listed", "--calls")
         before = paid_twice(bank)
@@ -140,6 +134,22 @@ def test_a_recovered_vm_is_told_of_the_copy_that_replaced_it(start_cluster, tmp_
         assert report["held"], (sorted(set(paid_twice(bank)) - set(before)), report)
         assert "a copy has replaced" in recovery.stderr
         assert not review(c, "payer", "--calls", "--beside-original")["held"]
+
+
+def test_a_plan_that_is_shown_just_after_the_survivor_has_started_can_be_carried_out(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, stand_ins=False)
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.dev("kill", "h3")
+    c.dev("kill", "h1", "h2", wipe=True)
+    c.dev("restart", "h1", "h2", "h3")
+
+    def shown():
+        answer = c.call("GET", "/v1/vms/teller/recover", via=["h3"], patience=30)
+        return answer.status == 200 and json.loads(answer.body)
+    plan = wait_for(shown, "a plan")
+    c.call("POST", "/v1/vms/teller/recover?generation={generation}&plan={plan}".format(**plan), via=["h3"],
+           patience=30).check()
+    c.wait_until_protected("teller")
 
 
 def test_dropping_a_recovered_vms_memory_does_not_run_its_program(start_cluster, tmp_path):

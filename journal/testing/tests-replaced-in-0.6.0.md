@@ -44,5 +44,3 @@ Testers (models) read these too. Those that they found weaker were made strict a
 | The start on a full volume | It runs on real XFS, and is skipped where no loop device can be mounted | The fake disk has no XFS |
 
 No second reader has seen one edit. The independent check of transfers declares its ledger's 429 in `no_effect_statuses`, since a called VM's 4xx no longer frees a key. Without that its callers retry for ever.
-Nor has one seen that `test_a_recovered_vm_is_told_of_the_copy_that_replaced_it` now asks for a new plan if its recovery is refused. That happened once, under a second after
-the VM's hosts had started, and the test ignored it. The refusal's text was not kept, so its reason is not known.

@@ -6,12 +6,15 @@
 #include "host/api/vm_view.h"
 #include "protocol/records/names.h"
 #include "protocol/records/salvage.h"
+#include "protocol/timing.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
 
 constexpr Duration kSurveyWait = 1s;
+// A survivor that has just started, or has just heard of a claim, waits out a lease that nobody may hold.
+constexpr Duration kLeaseWait = 2 * timing::kLongestLease;
 
 // The survivor's host has the last word on the plan, and an older one knows of no ids.
 Result<> check_survivor_can_act(const Services& services, const VmRecord& record, const Salvage& plan) {
@@ -66,12 +69,21 @@ void show_plan(const Services& services, const Exchange& exchange) {
 }
 
 // The generation ties the operator's consent to one loss, so a late repeat cannot force a later recovery.
-void recover(const Services& services, const Exchange& exchange) {
+void try_recovery(const Services& services, const Exchange& exchange, Time until) {
   const Result<uint64_t> generation = exchange.number("generation");
   if (!generation) return exchange.refuse(generation.error());
   const auto accepted = exchange.parameter("plan");
   if (!accepted) return exchange.refuse(fail(Errc::invalid, "the parameter plan is missing"));
   const auto reply = [exchange](const VmRecord& record) { exchange.reply(record_json(record)); };
+  // What refuses a plan that has passed is a lease or a change of the record. Each try plans anew.
+  const auto forced = [=, &services](const Result<VmRecord>& record) {
+    if (record || record.error().code != Errc::conflict || steady_now() >= until)
+      return exchange.then(reply)(record);
+    run_after(services.core, timing::kRetry, [=, &services] {
+      const Result<> wanted = exchange.still_wanted();
+      wanted ? try_recovery(services, exchange, until) : exchange.refuse(wanted.error());
+    });
+  };
   const auto force = [=, &services, seen = Generation{*generation}](const VmRecord& record) {
     if (record.forced > seen) return reply(record);
     if (record.generation != seen) {
@@ -84,11 +96,14 @@ void recover(const Services& services, const Exchange& exchange) {
       });
       if (!allowed) return exchange.refuse(allowed.error());
       if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
-      services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)),
-                          plan.holder_is_stuck);
+      services.node.force(record, while_holding<VmRecord>(services, forced), plan.holder_is_stuck);
     });
   };
   services.node.read_record(exchange.names().vm, exchange.then(force));
+}
+
+void recover(const Services& services, const Exchange& exchange) {
+  try_recovery(services, exchange, steady_now() + kLeaseWait);
 }
 
 void rebuild(const Services& services, const Exchange& exchange) {
