@@ -27,16 +27,19 @@ Result<> Ballast::top_up() {
   const auto root_size = (*root)->size();
   KEEL_TRY(root_size);
   const uint64_t wanted = kForLog + segments::kRootNames.size() * *root_size;
+  if (!files_.open_unguarded(kName, Access::read)) reserved_ = 0;
   if (!needed_ || wanted <= reserved_ || files_.free_bytes() / kShareOfFree < wanted) return {};
-  const auto file = files_.open(kName, Access::write);
+  const auto file = files_.open_unguarded(kName, Access::write);
   KEEL_TRY(file);
   return (*file)->reserve(0, wanted).map([&] { reserved_ = wanted; });
 }
 
 Result<> Ballast::drop() {
-  KEEL_TRY(files_.open(kName, Access::read));
+  KEEL_TRY(files_.open_unguarded(kName, Access::read));
   reserved_ = 0;
-  return files_.open(kName, Access::write).and_then([](const auto& file) { return file->resize(0); });
+  return files_.open_unguarded(kName, Access::write).and_then([](const auto& file) {
+    return file->resize(0);
+  });
 }
 
 }  // namespace keel::storage

@@ -3,20 +3,20 @@
 // written.
 #pragma once
 
-#include "storage/file_system.h"
+#include "storage/data_folder.h"
 
 namespace keel::storage {
 
 class Ballast {
  public:
-  explicit Ballast(FileSystem& files) : files_(files) {}
+  explicit Ballast(DataFolder& files) : files_(files) {}
 
   // For an open store. Takes as much as its roots now call for, if the volume can well spare that.
   Result<> top_up();
   Result<> drop();  // It fails if there is none.
 
  private:
-  FileSystem& files_;
+  DataFolder& files_;
   uint64_t reserved_ = 0;  // The file's size does not show it, as a copy of the file is a hole.
   bool needed_ = true;
 };

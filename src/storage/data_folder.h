@@ -38,6 +38,10 @@ class DataFolder final : public FileSystem {
   Result<std::string> mend();
   // Whether some file has lost its name, and would go with the process.
   bool has_only_copy();
+  // For a file that holds no data, and that anybody may delete.
+  Result<std::unique_ptr<File>> open_unguarded(const std::string& name, Access access) {
+    return files_->open(name, access);
+  }
 
   Result<std::unique_ptr<File>> open(const std::string& name, Access access) override;
   Result<> remove(const std::string& name) override;

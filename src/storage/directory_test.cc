@@ -235,6 +235,16 @@ class DirectoryOnXfs : public Directory {
   }
 };
 
+TEST_F(DirectoryOnXfs, AStoreGoesOnIfItsRoomForAStartIsDeletedAndSetsThatAsideAgain) {
+  open();
+  create();
+  const auto has_room = [&] { return fs::exists(path / "room-for-start"); };
+  run_until(has_room);
+  fs::remove(path / "room-for-start");
+  run_until(has_room);
+  commit(filling(1, 0, 2, 'a'));
+}
+
 TEST_F(DirectoryOnXfs, AStoreStartsAndCommitsOnAFullVolumeBesideACopyThatSharesItsBlocks) {
   options.settings = {};
   open();
