@@ -181,6 +181,53 @@ def test_one_damaged_copy_of_the_trail_hides_no_action(start_cluster):
         cluster.keel("audit", all=True)
 
 
+def write_one_action(cluster):
+    """Returns the copies of its file, by host."""
+    wait_for(lambda: len(cluster.get("/v1/hosts", via=["h1"])["hosts"]) == len(cluster.hosts), "every host")
+    assert cluster.call("POST", "/v1/hosts/h1/uncordon", via=["h1"]).status == 200
+    (own,) = wait_for(lambda: [path for path in folder_of(cluster, "h1").glob("*")
+                               if b"result_of" in path.read_bytes()], "its result")
+
+    def copies():
+        paths = {host: folder_of(cluster, host) / own.name for host in cluster.hosts}
+        found = {host: path for host, path in paths.items() if path.exists()}
+        racks = {cluster.servers[host]["rack"] for host in found}
+        return len(racks) == 3 and len({path.read_bytes() for path in found.values()}) == 1 and found
+    return wait_for(copies, "a copy on each rack")
+
+
+def misspell(copy):
+    with copy.open("r+b") as file:
+        file.write(copy.read_bytes().replace(b"uncordon", b"uncordoo"))
+
+
+def test_a_lost_copy_is_not_made_again_from_a_damaged_one(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, lease_members=1)
+    copies = write_one_action(cluster)
+    actions, sound = trail(cluster, all=True), copies["h1"].read_bytes()
+    cluster.dev("kill", "h1")
+    misspell(copies["h2"])
+    copies["h3"].unlink()
+    cluster.dev("restart", "h1")  # So the turn of h2 to repair comes first.
+    assert wait_for(lambda: copies["h3"].exists() and copies["h3"].read_bytes(), "a new copy", 60) == sound
+    misspell(copies["h3"])
+    read = cluster.keel("audit", all=True)
+    assert read["actions"] == actions
+    assert read["damaged_copies"] == [f"{host}:{copies[host].stem}" for host in ("h2", "h3")]
+
+
+def test_hosts_that_leave_together_hand_over_a_sound_copy(start_cluster):
+    cluster = start_cluster(hosts=6, racks=3, lease_members=1)
+    copies = write_one_action(cluster)
+    actions = trail(cluster)
+    for host in list(copies)[:-1]:
+        misspell(copies[host])
+    staying = [host for host in cluster.hosts if host not in copies]
+    assert cluster.get(f"/v1/hosts/h1/ok-to-stop?also={','.join(list(copies)[1:])}", staying, patience=10)["ok"]
+    cluster.dev("kill", *copies)
+    assert actions[0] in cluster.keel("audit", all=True)["actions"]
+
+
 def test_a_reading_of_a_console_is_no_part_of_a_refused_one_or_of_a_namesakes(steady_cluster):
     c = steady_cluster
 

@@ -76,7 +76,7 @@ class Reader {
            (!actions_.empty() && file.changed_ns + kSkew.count() >= actions_.begin()->first);
   }
 
-  // Lines have no checksums, so only the other copies can show that one is damaged.
+  // Any copy may be damaged, and only the others can show that of a line from before 0.6.0.
   void fetch(File& file) {
     for (const std::string& host : file.awaited) {
       hosts_.ask(host, "/audit/" + url_escape(file.name), 10s, [this, &file, host](Result<std::string> copy) {

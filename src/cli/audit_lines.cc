@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/line_sums.h"
+
 namespace keel::cli {
 namespace {
 
@@ -21,7 +23,9 @@ bool is_line_at(uint64_t offset, const Json& line) {
 AuditLines compare_copies(const std::map<std::string, std::string>& copies) {
   std::map<uint64_t, Votes> by_offset;
   uint64_t length = 0;
+  bool has_sums = false;
   for (const auto& [host, text] : copies) {
+    has_sums = has_sums || line_sums::are_in(text);
     uint64_t start = 0;
     for (size_t end = 0; (end = text.find('\n', start)) != std::string::npos; start = end + 1)
       ++by_offset[start][std::string_view(text).substr(start, end + 1 - start)];
@@ -35,7 +39,7 @@ AuditLines compare_copies(const std::map<std::string, std::string>& copies) {
     if (offset < next) continue;
     std::multimap<int, std::pair<std::string_view, Json>, std::greater<>> ranked;
     for (const auto& [text, count] : votes) {
-      if (text.find('\0') != std::string_view::npos) continue;  // The parser would stop there, content.
+      if (!line_sums::is_sound(text, has_sums)) continue;
       Json line = parse_json(text).value_or(Json());
       if (is_line_at(offset, line)) ranked.emplace(count, std::pair(text, std::move(line)));
     }
@@ -49,6 +53,7 @@ AuditLines compare_copies(const std::map<std::string, std::string>& copies) {
         file.damaged.insert(host);
     }
     next = offset + text.size();
+    line.erase("line_sum");
     file.lines.push_back(std::move(line));
   }
   file.whole = file.whole && next >= length;

@@ -6,7 +6,7 @@
 
 **Cause.** It read only one copy of each file, and skipped lines that did not parse.
 
-**Fix.** It reads every copy, and takes at each offset the well-formed line that most have. It names the copies that differ, and fails at a gap or a tie. Checksums were not chosen, since the lines of earlier releases have none. A changed letter in a file's only copy still cannot be seen.
+**Fix.** It reads every copy, and takes at each offset the well-formed line that most have. It names the copies that differ, and fails at a gap or a tie. The lines of earlier releases have no checksums. New ones [now do](repair-spread-a-damaged-copy-of-the-trail.md).
 
 **Cost.** `keel audit` reads three or four times as much.
 

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "base/hash.h"
+#include "base/line_sums.h"
 #include "config/files.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
@@ -159,9 +159,19 @@ void AuditCopies::fill(const HostRecord& keeper, const Lengths& wanted, const Le
   const auto offsets = std::make_shared<Lengths>();
   for (const auto& [file, length] : wanted) {
     const uint64_t has = present.contains(file) ? present.at(file) : 0;
-    if (has < length) (*offsets)[file] = has;
+    if (has < length) {
+      (*offsets)[file] = has;
+    } else {
+      wanted_since_.erase({keeper.name, file});
+    }
   }
   send_in_turn(keeper, offsets);
+}
+
+// A damaged copy is better than none, but any host with a sound one gets its turn first.
+bool AuditCopies::leaves_to_others(const HostId& keeper, const std::string& file) {
+  const Time since = wanted_since_.try_emplace({keeper, file}, steady_now()).first->second;
+  return steady_now() < since + 4 * kRepairEvery;
 }
 
 void AuditCopies::send_in_turn(const HostRecord& keeper, const std::shared_ptr<Lengths>& offsets) {
@@ -169,8 +179,10 @@ void AuditCopies::send_in_turn(const HostRecord& keeper, const std::shared_ptr<L
   const auto next = offsets->extract(offsets->begin());
   run_soon(services_.files, [this, keeper, offsets, file = next.key(), offset = next.mapped()] {
     std::string rest = read_file(path_of(services_, file), kMostBytes).value_or("");
+    const bool sound = line_sums::is_sound_file(rest);
     rest.erase(0, offset);
-    services_.on_core([this, keeper, offsets, file, offset, rest = std::move(rest)] {
+    services_.on_core([this, keeper, offsets, file, offset, sound, rest = std::move(rest)] {
+      if (!sound && leaves_to_others(keeper.name, file)) return send_in_turn(keeper, offsets);
       send(keeper, file, offset, rest, [this, keeper, offsets](const Result<uint64_t>& length) {
         if (!length) offsets->clear();
         send_in_turn(keeper, offsets);

@@ -41,6 +41,7 @@ class AuditCopies {
 
   void repair();
   void fill(const HostRecord& keeper, const Lengths& wanted, const Lengths& present);
+  bool leaves_to_others(const HostId& keeper, const std::string& file);
   void send_in_turn(const HostRecord& keeper, const std::shared_ptr<Lengths>& offsets);
 
   const Services& services_;
@@ -48,6 +49,8 @@ class AuditCopies {
   Timer repairer_;
   std::set<HostId> filling_;
   std::set<std::string> enrolled_;  // Or on their way.
+  std::map<std::pair<HostId, std::string>, Time>
+      wanted_since_;  // By a keeper, of a file that is damaged here.
 };
 
 }  // namespace keel::host

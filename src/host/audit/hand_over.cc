@@ -1,5 +1,6 @@
 #include "host/audit/hand_over.h"
 
+#include "base/line_sums.h"
 #include "host/api/deadline.h"
 #include "host/api/host_call.h"
 #include "host/audit/copies.h"
@@ -34,6 +35,7 @@ class HandOver : public std::enable_shared_from_this<HandOver> {
   struct Source {
     HostId host;
     uint64_t length = 0;
+    std::vector<HostId> others;  // They leave too, with as long a copy.
   };
 
   void list(const std::map<HostId, HostReport>& up) {
@@ -56,7 +58,9 @@ class HandOver : public std::enable_shared_from_this<HandOver> {
       verdict_ = fail(Errc::conflict, "{} does not list its audit files: {}", host, files.error().message);
     } else {
       for (const auto& [file, length] : *files) {
-        if (length > 0 && length > due_[file].length) due_[file] = {host, length};
+        if (length == 0) continue;
+        if (length == due_[file].length) due_[file].others.push_back(host);
+        if (length > due_[file].length) due_[file] = {host, length};
       }
     }
   }
@@ -112,6 +116,11 @@ class HandOver : public std::enable_shared_from_this<HandOver> {
                 if (!lines) {
                   return done_(fail(Errc::conflict, "{} does not give its audit file {}: {}", from, file,
                                     lines.error().message));
+                }
+                if (Source& due = due_.at(file); !due.others.empty() && !line_sums::is_sound_file(*lines)) {
+                  due.host = due.others.back();
+                  due.others.pop_back();
+                  return go_on();
                 }
                 call_host(services_, to,
                           {.method = "POST",

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/line_sums.h"
 #include "client/client.h"
 #include "client/errors.h"
 #include "host/api/deadline.h"
@@ -30,7 +31,7 @@ class AuditTrail::File : public std::enable_shared_from_this<File> {
 
   void append(Json line, Callback<> done = {}) {
     line["time_ns"] = wall_clock_ns();
-    text_ += to_text(line) + "\n";
+    text_ += line_sums::line_of(to_text(line));
     if (done) {
       waiters_.push_back({text_.size(), steady_now(), std::move(done)});
       for (const Duration wait : {kSecondCopyWait, kFirstCopyWait})
