@@ -1,10 +1,12 @@
 """`keel dev`, and that each fault it injects really takes effect on real servers."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -152,6 +154,44 @@ def test_a_wiped_lease_member_rejoins_and_votes(cluster):
     cluster.dev("kill", "lease2")
     cluster.lease_leader()
     assert cluster.create_vm("teller")["state"] == "running"
+
+
+@pytest.mark.parametrize("command", [["heal"], ["restart", "lease1"]])
+def test_a_wiped_lease_member_rejoins_although_the_members_change_as_it_starts(
+        start_cluster, tmp_path, monkeypatch, command):
+    """As they do when two rejoin at once."""
+    (etcd := tmp_path / "bin/etcd").parent.mkdir()
+    hold, added = tmp_path / "hold", tmp_path / "added"
+    etcd.write_text(f"#!/bin/sh\nwhile [ -e {hold} ]; do touch {added}; sleep 0.05; done\n"
+                    f'exec {shutil.which("etcd")} "$@"\n')
+    etcd.chmod(0o755)
+    monkeypatch.setenv("PATH", str(etcd.parent), prepend=":")
+    cluster = start_cluster(hosts=5, racks=5, lease_members=5)
+
+    def etcdctl(member, *words):
+        return subprocess.run(
+            ["etcdctl", f"--endpoints=https://{cluster.servers[member]['address']}", "--cacert=ca.pem",
+             "--cert=certificate.pem", "--key=key.pem", "--command-timeout=1s", *words],
+            cwd=cluster.directory / "servers" / member, env=os.environ | {"NO_PROXY": "*"},
+            capture_output=True, text=True)
+
+    def remove_second():
+        listed = etcdctl("lease3", "member", "list").stdout
+        for line in listed.splitlines():
+            if ", lease2," in line:
+                etcdctl("lease3", "member", "remove", line.split(",")[0])
+        return listed and ", lease2," not in listed
+
+    cluster.dev("kill", "lease1", wipe=True)
+    hold.touch()
+    with ThreadPoolExecutor() as pool:
+        started = pool.submit(cluster.dev, *command)
+        wait_for(added.exists, "lease1 to be added", 60)
+        wait_for(remove_second, "lease2 to be removed", 60)
+        hold.unlink()
+        started.result()
+    cluster.dev("kill", "lease2")
+    wait_for(lambda: etcdctl("lease1", "endpoint", "health").returncode == 0, "lease1 to join", 60)
 
 
 @pytest.mark.network_faults

@@ -112,10 +112,11 @@ bool LocalCluster::State::answers(const Server& server, const char* host_route) 
 Result<> LocalCluster::State::await(const Server& server, const char* host_route) {
   for (Time limit = Time::clock::now() + kStartTimeout; !answers(server, host_route);) {
     std::unique_lock lock(mutex);
-    const LocalServer& local = *servers.at(server.name);
+    LocalServer& local = *servers.at(server.name);
     const bool waits = !local.awaited_store().empty();
     if (waits && std::string_view(host_route) == "/healthz") return {};  // It runs, which is all that asks.
-    if (waits || local.status().state != ServerState::up || Time::clock::now() > limit) {
+    const bool runs = local.status().state == ServerState::up || local.repeat_failed_rejoin();
+    if (waits || !runs || Time::clock::now() > limit) {
       std::string log = read_text(server.log);
       return fail(Errc::io, "{} did not start. {} ends with:\n{}", server.name, server.log.string(),
                   log.substr(log.size() - std::min(log.size(), kLogTail)));
@@ -328,6 +329,11 @@ void LocalCluster::clear_away(const std::string& server) {
 Result<> LocalCluster::revive() {
   std::lock_guard lock(state_->mutex);
   return state_->reconcile().map([](State::Steps) {});
+}
+
+void LocalCluster::repeat_failed_rejoins() {
+  const std::lock_guard lock(state_->mutex);
+  for (const std::string& member : lease_members()) state_->servers.at(member)->repeat_failed_rejoin();
 }
 
 Result<> LocalCluster::await(std::string_view name) const {

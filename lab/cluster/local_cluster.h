@@ -122,6 +122,7 @@ class LocalCluster {
   std::map<FaultId, Fault> faults() const;  // Those not yet healed.
   // Restarts the hosts that have yielded to a clone that is gone. Every change of the faults does so too.
   Result<> revive();
+  void repeat_failed_rejoins();                // As in LocalServer.
   void clear_away(const std::string& server);  // If it lingers after a Crash.
   // Waits until a server that was just restarted answers.
   Result<> await(std::string_view name) const;

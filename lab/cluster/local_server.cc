@@ -136,7 +136,7 @@ Result<> LocalServer::start() {
   if (exists(file(kNextDisk))) KEEL_TRY(move_file(file(kNextDisk), server_.data));
   if (runs_keeld(server_.kind)) KEEL_TRY(prepare_disk(server_.data, std::exchange(to_adopt_, false)));
   Command command = command_;
-  if (exists(file(kLostDisk)) && !exists(server_.data / "member" / "wal")) {
+  if (must_rejoin()) {
     fs::remove_all(server_.data);
     command.arguments.front() = file("rejoin");
   }
@@ -225,6 +225,14 @@ Result<> LocalServer::set_rejoining(bool rejoining) {
   if (rejoining) return replace_file(file(kLostDisk), "");
   fs::remove(file(kLostDisk));
   return {};
+}
+
+bool LocalServer::must_rejoin() const {
+  return exists(file(kLostDisk)) && !exists(server_.data / "member" / "wal");
+}
+
+bool LocalServer::repeat_failed_rejoin() {
+  return status().state == ServerState::exited && must_rejoin() && start();
 }
 
 Result<> LocalServer::restore_by_etcd(const fs::path& saved, const std::string& label, Trash& trash) {

@@ -31,6 +31,8 @@ class LocalServer {
   Result<> clone_disk(const LocalServer& host, const std::filesystem::path& copy, Trash& trash);
   // For a lease store member with an empty disk: whether it starts by joining the others, or founds a store.
   Result<> set_rejoining(bool rejoining);
+  // As the runbook has systemd do: etcd ends at its start if another member rejoins at that moment.
+  bool repeat_failed_rejoin();  // Says whether it did.
   // For a lease store member that is down. `label` tells this restore from all others.
   Result<> restore_by_etcd(const std::filesystem::path& saved, const std::string& label, Trash& trash);
   // While it is frozen or down.
@@ -44,6 +46,7 @@ class LocalServer {
  private:
   explicit LocalServer(Server server) : server_(std::move(server)) {}
   std::filesystem::path file(std::string_view name) const { return server_.data.parent_path() / name; }
+  bool must_rejoin() const;
   Result<> start();
   Result<> stop(bool machine, bool lingers = false);
   void thaw(Freeze wanted);

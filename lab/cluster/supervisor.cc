@@ -1,6 +1,7 @@
 #include "cluster/supervisor.h"
 
 #include <fcntl.h>
+#include <poll.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/connect_pair.hpp>
@@ -17,6 +18,7 @@ namespace fs = std::filesystem;
 using Unix = boost::asio::local::stream_protocol;
 
 constexpr char kSocketName[] = "control";
+constexpr int kLookEveryMs = 500;
 
 // A socket's path is limited to 107 bytes, so it is reached through its open directory.
 class SocketPath {
@@ -48,6 +50,9 @@ Result<Json> receive(Unix::socket& socket) {
 // Returns the connection that asked for the cluster to go down.
 Unix::socket serve(LocalCluster& cluster, Unix::acceptor& acceptor) {
   for (;;) {
+    cluster.repeat_failed_rejoins();
+    pollfd callers{acceptor.native_handle(), POLLIN};
+    if (poll(&callers, 1, kLookEveryMs) <= 0) continue;
     Unix::socket caller = acceptor.accept();
     Result<Json> request = receive(caller);
     if (request == Json{{"do", "down"}}) return caller;
