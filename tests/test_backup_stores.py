@@ -13,7 +13,6 @@ import pytest
 from backup_store import Store, await_backups
 from faulty_bucket import bucket_for
 from harness import BUILD, wait_for
-from open_bugs import open_bug
 from test_backups import FAILED, create, objects, pay_and_back_up
 from test_data_dir import in_mounts_of, restart_with_mounts
 
@@ -158,7 +157,6 @@ def test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start(start_cl
     assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 3"
 
 
-@open_bug("a host that has never had the store's share mounted sends a base into the bare folder")
 def test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share(start_cluster):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     point, share = c.directory / "backups", c.directory / "share"
@@ -167,6 +165,36 @@ def test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share(st
     c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
     wait_for(lambda: [*point.glob("teller.*/9*"), *share.glob("teller.*/9*")], "a base")
     assert not list(point.iterdir())
+
+
+def test_a_vm_whose_hosts_all_lack_the_share_says_so_and_is_sent_once_they_have_it(start_cluster):
+    c = start_cluster(hosts=4, racks=4, lease_members=1, backups=True)
+    point, share = c.directory / "backups", c.directory / "share"
+    share.mkdir()
+    (point / "NOT-MOUNTED").touch()
+    restart_with_mounts(c, "h4", mount := f"mount --bind {share} {point}")
+    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
+    c.wait_for_vm("teller", lambda vm: list(point.glob("teller.*")) or "lacks the mount" in str(vm["backup"]))
+    assert not list(point.glob("teller.*"))
+    for host in ("h1", "h2", "h3"):
+        restart_with_mounts(c, host, mount)
+        c.wait_until_protected("teller")
+    pay_and_back_up(c, "teller", 1)
+    assert not list(point.glob("teller.*"))
+    assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 1"
+
+
+def test_the_machine_that_serves_the_share_needs_no_mount(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    point, share = c.directory / "backups", c.directory / "share"
+    share.mkdir()
+    restart_with_mounts(c, "h1", f"mount --bind {share} {point}")
+    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
+    pay_and_back_up(c, "teller", 1)
+    c.dev("kill", "h1")
+    point.rmdir()
+    point.symlink_to(share)
+    pay_and_back_up(c, "teller", 2)
 
 
 def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_one(start_cluster):

@@ -38,15 +38,33 @@ bool is_within(const fs::path& path, const fs::path& folder) {
   return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();
 }
 
-}  // namespace
+struct Whereabouts {
+  fs::path real;
+  fs::path mount;
+};
 
-Result<> MountGuard::check(const fs::path& folder) {
+Result<Whereabouts> locate(const fs::path& folder) {
   std::error_code error;
   const fs::path real = canonical(folder, error);
   if (error) return fail(Errc::io, "cannot read {}: {}", folder.string(), error.message());
   fs::path mount = real;
   while (mount.has_relative_path() && !is_mounted_on(mount)) mount = mount.parent_path();
+  return Whereabouts{real, mount};
+}
 
+}  // namespace
+
+Result<size_t> depth_below_mount(const fs::path& folder) {
+  return locate(folder).map([](const Whereabouts& found) -> size_t {
+    return std::distance(found.real.begin(), found.real.end()) -
+           std::distance(found.mount.begin(), found.mount.end());
+  });
+}
+
+Result<> MountGuard::check(const fs::path& folder) {
+  const Result<Whereabouts> found = locate(folder);
+  if (!found) return pass_on(found);
+  const auto& [real, mount] = *found;
   const std::lock_guard lock(mutex_);
   if (is_within(real, note_.saved) && !is_within(mount, note_.saved)) {
     return fail(

@@ -17,6 +17,9 @@ struct MountNote {
   std::function<void(const std::string&)> save;
 };
 
+// 0 if the folder is a mount point itself. It blocks.
+Result<size_t> depth_below_mount(const std::filesystem::path& folder);
+
 // For many threads at once.
 class MountGuard {
  public:

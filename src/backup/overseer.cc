@@ -168,8 +168,10 @@ std::vector<HostId> Overseer::fittest(const Vm& vm, const VmStatus& status, cons
   prefer(fit, [&](const HostId& host) { return !vm.strays.contains(host); });
   prefer(fit, keeps_time);
   // The holder has the guest to run. But a base can take minutes, so it sends until another can follow it.
-  if (std::ranges::none_of(fit, can_go_on) && offers(self) && can_go_on(self) && keeps_time(self) &&
-      !vm.check.failing_since)
+  const auto cannot_send = [](const auto& each) { return is_stuck(each.second.report); };
+  const bool is_last_resort = fit.empty() && std::ranges::any_of(vm.heard, cannot_send);
+  if (offers(self) && keeps_time(self) && !vm.check.failing_since &&
+      (is_last_resort || (std::ranges::none_of(fit, can_go_on) && can_go_on(self))))
     return {self};
   prefer(fit, can_go_on);
   return fit;

@@ -9,6 +9,7 @@
 #include "config/files.h"
 #include "gateway/hostnames.h"
 #include "host/background_pool.h"
+#include "host/backup_share.h"
 #include "net/io_thread.h"
 #include "os/descriptor.h"
 #include "protocol/wire/reasons.h"
@@ -107,22 +108,51 @@ struct Backups::Clerk {
     }
     sender.see(look);
     overseer.see(look);
+    has_vms = !look.sources.empty();
+    if (has_vms && !hindrance) visit_folder();
     deletions.step();
   }
 
   // Even a host that has nothing to send must see the share mounted, so as to miss it later.
   void visit_folder() {
     if (services.config.backup->location.is_url() || std::exchange(visiting, true)) return;
-    pool.run([this, store = world.store] {
-      std::ignore = store->has("", {});
-      return [this] { visiting = false; };
+    pool.run(
+        [this, store = world.store, folder = services.config.backup->location.store, used = folder_used] {
+          return std::bind_front(&Clerk::judge_folder, this, BackupShare::look(*store, folder, used));
+        });
+  }
+
+  void judge_folder(const Result<BackupShare::Sight>& sight) {
+    const auto take = [this](const Result<std::string>& verdict) {
+      visiting = false;
+      hindrance = verdict ? std::optional(*verdict) : std::nullopt;
+    };
+    // The senders meet the errors of a folder that has been in use for themselves.
+    if (!sight) return take(folder_used ? "" : sight.error().message);
+    folder_used = sight->used;
+    services.on_core([this, sight = *sight, take, has_vms = has_vms] {
+      share.judge(sight, has_vms,
+                  [this, take](const Result<std::string>& verdict) { run(std::bind_front(take, verdict)); });
     });
+  }
+
+  std::map<HostId, BackupReports> reports_to_holders() const {
+    if (!hindrance) return {};
+    std::map<HostId, BackupReports> all = sender.reports();
+    if (hindrance->empty()) return all;
+    for (auto& [host, message] : all) {
+      for (BackupReport& report : message.reports) {
+        report.trouble = *hindrance;
+        report.passing = false;
+      }
+    }
+    return all;
   }
 
   void hold_round(const std::vector<VmStatus>& held) {
     visit_folder();
     backup::Overseer::Round round = overseer.oversee(held);
-    std::map<HostId, BackupReports> reports = sender.reports();
+    std::map<HostId, BackupReports> reports = reports_to_holders();
     for (auto& [host, message] : round.orders) hostnames.add_to(message, host);
     for (auto& [host, message] : reports) hostnames.add_to(message);
     services.on_core(
@@ -146,7 +176,13 @@ struct Backups::Clerk {
   backup::Overseer overseer;
   backup::Deletions deletions;
   backup::HostnameCopies hostnames;
+  BackupShare share{services};  // The core's.
   bool visiting = false;
+  bool has_vms = false;
+  bool folder_used = false;
+  // Why this host may not send, or empty. Nothing until that is known.
+  std::optional<std::string> hindrance =
+      services.config.backup->location.is_url() ? std::optional<std::string>("") : std::nullopt;
 };
 
 Result<std::shared_ptr<backup::ObjectStore>> Backups::open_store(const HostConfig& config) {
@@ -271,7 +307,7 @@ void Backups::notice(const HostId& from, const Message& message) {
   clerk_->run([&clerk = *clerk_, orders = *orders, is_own = from == services_.config.name] {
     if (!is_own) clerk.overseer.on(orders);
     clerk.hostnames.on(orders);
-    clerk.sender.on(orders);
+    if (clerk.hindrance == "") clerk.sender.on(orders);
   });
 }
 

@@ -8,6 +8,15 @@ Found by a developer (a model), as what [an earlier fix](a-store-below-a-mount-p
 
 **Fix.** Each host looks at the folder every second, and keeps the mount in a file. A folder that is mounted on itself does not count. A sender whose objects the primary cannot find gives way to the other backup.
 
-**Cost, and what is left.** If a share becomes a plain folder for good, that file must be removed. A new host that has never seen the share still writes one base into the bare folder before it gives way, and the real store then needs a new base too.
+That left a new host, which had never seen the share and wrote a base into the bare folder. Nothing in an empty folder tells it from an empty store, so each host now notes in etcd how close its folder's mount is.
+A host sends nothing into a folder that has no backup yet, if another host has a closer mount at that path. It reports that, and the primary sends if no backup host can.
 
-**Test.** `test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start` and `MovesAwayFromAHostWithAnotherStore`. `test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share` shows what is left.
+| Not chosen | Why |
+|---|---|
+| Demand the mount of every host | The machine that serves the share has none |
+| Ask only the VM's own hosts | All three may be new |
+| A marker that an operator puts in the store | Existing stores would stop until that step was taken |
+
+**Cost.** If a share becomes a plain folder for good, that file must be removed. The first backup in an empty folder needs etcd. If no host has ever had the share, nothing says that there is one.
+
+**Tests.** `test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start`, `test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share` and the two after it, and `MovesAwayFromAHostWithAnotherStore`.
