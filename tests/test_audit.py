@@ -223,7 +223,8 @@ def test_hosts_that_leave_together_hand_over_a_sound_copy(start_cluster):
     for host in list(copies)[:-1]:
         misspell(copies[host])
     staying = [host for host in cluster.hosts if host not in copies]
-    assert cluster.get(f"/v1/hosts/h1/ok-to-stop?also={','.join(list(copies)[1:])}", staying, patience=10)["ok"]
+    assert cluster.get("/v1/hosts/h1/ok-to-stop?also=" + ",".join(list(copies)[1:]), via=staying,
+                       patience=10)["ok"]
     cluster.dev("kill", *copies)
     assert actions[0] in cluster.keel("audit", all=True)["actions"]
 
