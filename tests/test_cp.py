@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
-from independent.payments.faults import insist
 from test_files import fail_over
 from test_root_growth import check_disk, filer_root
 
@@ -154,6 +153,9 @@ def test_each_copy_is_whole_and_made_once_while_the_vm_moves_and_fails_over(clus
             first, last = (tar.extractfile(f"kept/{name}").read() for name in "az")
             assert first == last and len(first) >= confirmed + (1 << 20)
 
+    def move(cluster, vm):
+        cluster.keel("vm", "move", vm)
+
     create(cluster, "vm", tmp_path)
     made, done = [], False
     cluster.send("vm", "watch /data")
@@ -161,8 +163,7 @@ def test_each_copy_is_whole_and_made_once_while_the_vm_moves_and_fails_over(clus
     with ThreadPoolExecutor() as pool:
         loops = [pool.submit(write), pool.submit(read)]
         try:
-            moves = [lambda *_: cluster.keel("vm", "move", "vm")] * 2  # These must succeed at once.
-            for fault in moves + [fail_over, lambda *_: insist(cluster, "vm", "move", "vm")] * 2:
+            for fault in [move, move] + [fail_over, move] * 2:
                 before = len(made)
                 wait_for(lambda: len(made) > before or loops[0].done(), "another copy", 90)
                 fault(cluster, "vm")

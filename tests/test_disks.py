@@ -291,6 +291,12 @@ def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_c
             wait_for(lambda: cluster.events(kind="replica_damaged", host="h2"), "the report")
         else:
             assert replica["last"]["number"] >= acknowledged
+    cluster.dev("restart", "h3")  # It lacks the frame, so the VM can go on only from what h2 has mended.
+    time.sleep(3)
+    cluster.dev("restart", "h1")
+    assert cluster.send("vm", "count") == "3"
+    cluster.wait_for_vm("vm", lambda vm: vm["protected"])
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the replicas to be equal")
 
 
 def test_a_create_goes_elsewhere_if_its_hosts_disk_has_just_hung(start_cluster):
