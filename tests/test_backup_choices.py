@@ -127,6 +127,21 @@ def test_deleting_a_held_copy_ends_the_original_that_it_replaced(c, store, start
     assert store.of_one("verify", "name=*")["name"] == "tried"
 
 
+def test_a_prune_drops_an_original_of_a_lost_cluster_once_its_copy_is_deleted(c, store, start_cluster):
+    original = create(c, "teller")
+    pay_and_back_up(c, "teller", 1)
+    new = successor_of(c, start_cluster)
+    store.run("restore", "teller", into=new, replace=True, start=True)
+    await_backups(new, "teller")
+    store.run("prune", "teller", before=datetime.now(timezone.utc).isoformat(), deleted=True)
+    assert objects(store, original)
+    new.keel("vm", "delete", "teller")
+    wait_for(lambda: all(vm["deleted"] for vm in store.run("list")["vms"]), "the marks of both", 15)
+    new.dev("kill", *new.hosts)  # A later host's mark would move the time.
+    store.run("prune", "teller", before=datetime.now(timezone.utc).isoformat(), deleted=True)
+    assert not objects(store, original)
+
+
 def lose_lease_store(cluster):
     """No host remembers a record either."""
     cluster.dev("kill", *(host for host in cluster.hosts if cluster.server(host)["state"] == "up"))

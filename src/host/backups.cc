@@ -326,16 +326,17 @@ void Backups::deleted(const VmRecord& tombstone) {
 }
 
 void Backups::mark_deleted(const VmRecord& record, VmId vm, const Watched& watched) {
-  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm,
-               original = watched.replaces,
+  std::vector<VmId> originals = record.id == vm ? record.goal.originals : std::vector<VmId>{};
+  if (watched.replaces) originals.push_back(watched.replaces);
+  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm, originals,
                checkpoint = std::max(watched.reached, watched.images.applying.number)] {
     const int64_t time_ms = std::max(wall_clock_ns() / Duration(1ms).count(), clerk.sender.latest_ms(vm));
     clerk.deletions.add({name, vm}, {.time_ms = time_ms,
                                      .generation = generation,
                                      .begun = clerk.sender.has_begun(vm),
                                      .checkpoint = checkpoint});
-    // The store knows this VM only as its original, which a later restore would otherwise bring back.
-    if (original)
+    // The originals whose name it had end with it. Their own cluster may be gone, and so never say so.
+    for (const VmId original : originals)
       clerk.deletions.add({name, original}, {.time_ms = time_ms, .generation = generation, .replaced = true});
   });
 }
