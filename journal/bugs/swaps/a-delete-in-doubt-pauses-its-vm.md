@@ -7,10 +7,21 @@ and `keel vm show` said "starting the guest".
 
 **Cause.** A delete stops the guest before it writes, and lets it go on only once a later write has fenced that one.
 
-**Fix.** Only of the report: the VM is now `paused`, with the reason. The pause stays. The primary cannot tell a write that was lost from one whose
-answer was lost. In the second case other hosts already report the VM as deleted, and its replicas go as soon as they hear. So a guest that went on
-would confirm requests and begin transfers that are then destroyed. A further round with the store only moves the doubt to its last write. Letting the
-replicas decide the delete would remove the doubt, but the VM would answer nothing all the same, and a delete that had failed would take effect later.
+**Fix.** Only of the report: the VM is now `paused`, with the reason. The pause must stay.
+
+**Why.** Take two runs, in both of which the VM's three hosts lose the lease store just after the primary has sent the write.
+
+1. The write was lost.
+2. It landed, and its answer was lost. Other hosts still reach the store, and answer 404 for the VM. A repeat of the delete succeeds there, and an operator may start its successor.
+
+The three hosts receive the same messages in both, so they do the same in both. If the guest goes on in the first, then in the second a VM that is confirmed as deleted pays beside its successor, which promise 4 forbids: without the lease store it "stays paused rather than run twice".
+It also confirms requests, and commits swaps, that are destroyed when its hosts read the tombstone, which promise 1 forbids.
+
+| Other design | Why it does not help |
+|---|---|
+| Write an intent first | Some write is the last, and the two runs differ in that one |
+| Let a VM that ran on take the delete back | No delete could then be confirmed, or a name or a copy freed, by reading the store |
+| Let the replicas decide, and write the tombstone later | The VM answers nothing all the same, and is then deleted by a command that failed |
 
 **Cost.** A VM that an operator has just tried to delete needs the lease store to go on.
 
