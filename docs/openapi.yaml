@@ -438,7 +438,7 @@ paths:
       responses:
         "200":
           description: The release, if any
-          content: {application/json: {schema: {type: object, properties: {precedent: {enum: [none, current, withdrawn, earlier, unknown]}}}}}
+          content: {application/json: {schema: {type: object, properties: {precedent: {enum: [none, current, unfinished, withdrawn, earlier, unknown, suspected]}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/files:
     parameters: *vm

@@ -155,6 +155,40 @@ def test_a_request_names_its_restart_whatever_its_files_times(c, root):  # noqa:
     assert restart(c, root, "february") == (200, 2)
     os.utime(root / "batch", (1e9, 1e9))  # As after a fresh checkout.
     assert restart(c, root, "february") == (200, 2)
+    for setting in "whole_root=true", "own_grace_ms=90000":
+        assert restart(c, root, f"february&{setting}") == (409, 2)
     (root / "batch").write_text("march")
     assert restart(c, root, "february") == (409, 2)
     assert restart(c, root, "march") == (200, 3)
+
+
+@pytest.mark.parametrize("policy", ["never", "on-failure"])
+def test_undeclared_workers_that_end_well_get_new_secrets_and_earlier_files(
+        c, job, tmp_path, policy):  # noqa: F811
+    for token, level in ("first", "info"), ("second", "info"), ("second", "debug"), ("second", "info"):
+        (tmp_path / "token").write_text(f"{token}-token")
+        c.keel("apply", job(count=2, args=["save-on-term"], disk=8, restart=policy, env={"LOG": level},
+                            secrets={"TOKEN": "token"}), yes=True, watch=0)
+        assert [c.vm(vm)["state"] for vm in ("job-1", "job-2")] == ["running"] * 2
+
+
+def test_a_worker_that_pays_and_has_clients_needs_no_kind_for_a_new_secret(c, job, tmp_path):  # noqa: F811
+    for token in "first-token", "second-token":
+        (tmp_path / "token").write_text(token)
+        c.keel("apply", job(args=["swap=alice", "save-on-term"], disk=8, secrets={"TOKEN": "token"}),
+               yes=True, watch=0)
+        assert c.send("job", "count").isdigit()
+
+
+def test_what_may_be_a_running_batch_gets_a_new_secret_only_with_a_kind(c, job, tmp_path):  # noqa: F811
+    def file(token, **kind):
+        (tmp_path / "token").write_text(token)
+        return job(args=["swap=alice", "save-on-term"], disk=8, secrets={"TOKEN": "token"}, **kind)
+
+    c.keel("apply", file("first-token"), watch=0)
+    c.wait_for_vm("job", lambda vm: vm["swaps_answered"] == 1)
+    code, message = refusal(c, "apply", file("second-token"), yes=True, watch=0)
+    vm = c.vm("job")
+    assert (code, vm["state"], vm["swaps_issued"]) == (REFUSED, "running", 1) and "may be a batch" in message
+    c.keel("apply", file("second-token", kind="worker"), yes=True, watch=0)
+    c.wait_for_vm("job", lambda vm: (vm["state"], vm["swaps_issued"]) == ("running", 2))

@@ -75,7 +75,7 @@ class Client:
             repeat = repeat and "request" in parse_qs(query)
         is_copy = method != "GET" and re.fullmatch("/v1/vms/[^/]*/(file|archive)/?", unquote(path))
         if is_copy and "request" not in parse_qs(query):  # Each host would draw another.
-            target = f"{path}?{query}{'&' if query else ''}request={secrets.token_hex(8)}"
+            target = f"{path}?{query}{'&' if query else ''}request=keel-drawn-{secrets.token_hex(8)}"
         content, deadline = as_bytes(body), time.monotonic() + timeout
 
         def deliver(message: Message, even_in_doubt: bool = True) -> Response:

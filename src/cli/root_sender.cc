@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "cli/text.h"
+#include "files/release_store.h"
 #include "protocol/limits.h"
 #include "protocol/program/program.h"
 #include "protocol/wire/reasons.h"
@@ -69,8 +70,12 @@ Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files:
   size_t traffic = 0;
   Result<Compared> compared = compare(api, vm, tree, options, traffic);
   if (!compared) return pass_on(compared);
+  const auto is_new = [&](const files::NewItem& given) {
+    return !files::is_named_as_cache(given.item.path) &&
+           std::ranges::binary_search(compared->comparison.wanted, given.item.hash);
+  };
   return RootCheck{compared->comparison.changes, std::move(compared->comparison.conflicts),
-                   encode(compared->parcel)};
+                   encode(compared->parcel), std::ranges::any_of(compared->parcel.items, is_new)};
 }
 
 Result<> check_files_returned(ApiClient& api, const std::string& vm) {

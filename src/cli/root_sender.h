@@ -13,6 +13,7 @@ struct RootCheck {
   size_t changes = 0;                  // Paths that the root would add, replace or remove.
   std::vector<std::string> conflicts;  // Those of them that the guest has written.
   std::string outline;                 // The root's parcel, without the bytes of any file.
+  bool brings_new_content = false;     // Which the disk has in no file, and which is no cache.
 };
 
 bool has_root(const Json& vm);

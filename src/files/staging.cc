@@ -45,7 +45,7 @@ class Staging {
     if (parcel.base && *parcel.base != errand.current) throw Rejection{kChangedMeanwhile};
     show_release(store_, errand.current, [](const std::string&) {});
     observe();
-    write_base();
+    if (errand.ask != Ask::contents) write_base();  // Every restart asks that, also on a full disk.
     list_next();
     if (errand.ask != Ask::contents) settle_unclear_links();
     recall_dropped_links();
@@ -73,7 +73,8 @@ class Staging {
     if (!parcel_.base && parcel_.items.empty()) return {.conflicts = withheld()};
     Comparison found{.conflicts = conflicts()};
     if (unclear_overwrite_) ++found.changes;  // So that the root is sent, and refused.
-    found.changes += store_.count_wrong_links(base_, base_links_, next_, next_links_);
+    if (parcel_.rest != Rest::shrinks)
+      found.changes += store_.count_wrong_links(base_, base_links_, next_, next_links_);
     std::set<uint64_t> wanted;
     for (const auto& [path, item] : next_) {
       const auto last = base_.find(path);

@@ -72,6 +72,8 @@ Result<std::shared_ptr<const Tree>> Tree::from_tar(Bytes tar, size_t most_bytes)
   return tree;
 }
 
+std::string Tree::id_without_links() const { return id_of(listing_); }
+
 Result<Parcel> Tree::differences(const Inventory& inventory, const RootOptions& options) const {
   const std::set<std::string> overwrite(options.overwrite.begin(), options.overwrite.end());
   for (const std::string& path : overwrite) {

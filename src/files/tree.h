@@ -22,6 +22,7 @@ class Tree {
 
   // In hexadecimal. It depends on the paths, contents, hard links and permissions alone.
   const std::string& id() const { return id_; }
+  std::string id_without_links() const;  // As releases before 0.6.0 made it.
   const Bytes& tar() const { return tar_; }
 
   // The items that the VM lacks, with no contents.

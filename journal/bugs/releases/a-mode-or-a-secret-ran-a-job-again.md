@@ -8,7 +8,7 @@
 
 **Fix.** A VM remembers a hash of each job's work for life (devices/work.h): program, arguments, plain variables and the contents of files. A rollout loads the current or the withdrawn job without running it, and says so. It refuses any other that has run, and asks for a `run`. The contents come from the listings on the disk, so the two releases that 0.5.0 left are covered too.
 
-**Cost.** Jobs that alternate now need a `run`, which takes back a part of [alternating-jobs-never-ran-again.md](alternating-jobs-never-ran-again.md): that bug was the silence. A restart of a VM with a root and no port asks its disk one more question. Jobs that a VM had dropped before the upgrade are not known. While the primary runs 0.5.0, a job whose files alone differ needs a `run`.
+**Cost.** Jobs that alternate now need a `run`, which takes back a part of [alternating-jobs-never-ran-again.md](alternating-jobs-never-ran-again.md): that bug was the silence. A restart of a VM with a root and no port asks its disk one more question. Jobs that a VM had dropped before the upgrade are not known. While the primary runs 0.5.0, a job whose files alone differ may need a `run`.
 
 **Wrong guesses.** One hash of the files is not enough. That of the given root changes when a delivered batch is taken out of the folder, and that of the disk changes when an old root lands on a later one's files. A job has both.
 

@@ -3,6 +3,7 @@
 #include "cli/apply/vm_json.h"
 #include "host/api/environment.h"
 #include "protocol/devices/work.h"
+#include "protocol/program/declarations.h"
 
 namespace keel::cli {
 namespace {
@@ -29,15 +30,26 @@ Result<std::string> ask_for_precedent(ApiClient& api, const Step& step, std::str
 }
 
 // A host of 0.5.0 would run the job whatever it is that differs, and also after going back from it.
-bool may_repeat_on_older_host(const Step& step) {
+bool may_repeat_on_older_host(const Step& step, const RootCheck& files) {
   const Json& program = step.now.at("program");
   const Declaration& declared = *step.declared;
   if (!is_job(step.now) && !is_finished_job(step.now)) return false;
+  const bool has_only_first_root = program.value("release", Json()) == 1 &&
+                                   program.value("previous", Json()).is_null() &&
+                                   !program.value("root", Json()).is_null();
+  if (has_only_first_root && files.brings_new_content) return false;
   const bool same_code = declared.root ? program.at("name") == declared.spec.program_name
                                        : program.at("sha256") == declared.digest;
   return program.value("previous", Json()) > program.value("release", Json()) ||
          (same_code && program.at("argv") == argv_parameter(declared.spec.arguments) &&
           program.at("env") == declared.spec.environment);
+}
+
+// A program without a port that has failed may have been a job, and so may those before it.
+bool may_run_jobs(const Json& vm) {
+  const Json& program = vm.at("program");
+  return is_job(vm) || (!vm.at("exit").is_null() && program.value("http", Json()).is_null() &&
+                        program.value("kind", Json()) != declared::kWorker);
 }
 
 }  // namespace
@@ -49,7 +61,7 @@ std::string how_to_run_again(const Json& vm) {
                      is_undeclared ? "first declare it with `keel vm set VM --kind job`. Then " : "");
 }
 
-Result<> compare_with_past_jobs(ApiClient& api, Step& step, std::string outline) {
+Result<> compare_with_past_jobs(ApiClient& api, Step& step, const RootCheck& files) {
   const Declaration& declared = *step.declared;
   // The operator has been told that it was not run again, and may mean either.
   if (step.replaces.empty() && declared.spec.declarations.run && !is_job(step.now) &&
@@ -65,24 +77,30 @@ Result<> compare_with_past_jobs(ApiClient& api, Step& step, std::string outline)
   if (step.replaces.empty() &&
       (!declared.root || step.now.at("program").value("root", Json()) == declared.digest))
     return {};
-  const Result<std::string> precedent = ask_for_precedent(api, step, std::move(outline));
+  const Result<std::string> precedent = ask_for_precedent(api, step, files.outline);
   if (!precedent && precedent.error().code != Errc::not_found) return pass_on(precedent);
   if (!precedent) {
-    if (!step.replaces.empty() && may_repeat_on_older_host(step)) {
+    if (!step.replaces.empty() && may_repeat_on_older_host(step, files)) {
       step.obstacle =
           "a host that is yet to be upgraded cannot tell whether its job has run before. Give the job a "
           "`run`";
     }
   } else if (*precedent == "earlier") {
-    step.obstacle = fmt::format("it has run this job before. {}", how_to_run_again(step.now));
-  } else if (*precedent == "unknown") {
-    if (!step.replaces.empty() && (declared.is_job() || is_finished_job(step.now))) {
+    step.obstacle = fmt::format("it has run this job before. {}{}", how_to_run_again(step.now),
+                                declared.is_job() ? "" : ". If it is no job, give it `kind = \"worker\"`");
+  } else if (*precedent == "unknown" || *precedent == "suspected") {
+    if (!step.replaces.empty() &&
+        (declared.is_job() || may_run_jobs(step.now) || *precedent == "suspected")) {
       step.obstacle =
           "it may have run this job before Keel was upgraded. Give the job `kind = \"job\"` and a `run`, or "
           "a "
           "worker `kind = \"worker\"`";
     }
-  } else if (*precedent == "current") {
+  } else if (*precedent == "unfinished" && !declared.is_job() && step.has_other_release) {
+    step.obstacle =
+        "its program pays with no client asking, so it may be a batch, whose work a restart would do again. "
+        "Give it `kind = \"worker\"` or `kind = \"job\"`";
+  } else if (*precedent == "current" || *precedent == "unfinished") {
     step.has_run = declared.is_job() || is_finished_job(step.now);
     // Only a declared job stays ended however it ends.
     step.declares = declared.is_job() && !is_job(step.now);

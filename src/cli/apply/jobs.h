@@ -3,12 +3,13 @@
 #pragma once
 
 #include "cli/apply/plan.h"
+#include "cli/root_sender.h"
 
 namespace keel::cli {
 
 std::string how_to_run_again(const Json& vm);
 
-// For a step whose `replaces` is known. `outline` is that of its RootCheck, if it has one.
-Result<> compare_with_past_jobs(ApiClient& api, Step& step, std::string outline);
+// For a step whose `replaces` is known.
+Result<> compare_with_past_jobs(ApiClient& api, Step& step, const RootCheck& files);
 
 }  // namespace keel::cli

@@ -101,6 +101,7 @@ void find_reasons_to_restart(Step& step, const Json& wanted, bool other_files) {
     step.has_run = program.at("run") == *run && !step.replaces.empty() &&
                    (step.now.at("state") != "stopped" || is_up(step.now));
   }
+  step.has_other_release = !step.replaces.empty();
   // More room is no reason to do a job again.
   const bool is_done = step.declared->is_job() || (is_finished_job(step.now) && !step.declared->runs_again());
   if (step.replaces.empty() && is_done && !restarts_at_start(step.now)) return;
@@ -117,7 +118,7 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
   Result<RootCheck> files = compare_files(api, step);
   if (!files) return pass_on(files);
   find_reasons_to_restart(step, wanted, files->changes > 0);
-  if (files->conflicts.empty()) return compare_with_past_jobs(api, step, std::move(files->outline));
+  if (files->conflicts.empty()) return compare_with_past_jobs(api, step, *files);
   step.obstacle = conflict_message(files->conflicts);
   return {};
 }
@@ -179,6 +180,7 @@ std::string digest_of_releases(const std::vector<Declaration>& declarations) {
     Json program = program_of(declared, "");
     program.erase("secrets_sha256");
     if (!declared.root) program.erase("name");
+    if (declared.root) program["sha256"] = declared.root->id_without_links();
     all[declared.names.front()] = {
         declared.names.size(),       program,         spec.declarations.run.value_or(""),
         declared.root_options.whole, spec.memory_mib, spec.disk_mib};
@@ -195,7 +197,12 @@ Result<> grow(ApiClient& api, const Step& step) {
 std::optional<RootOptions> Step::root_options() const {
   if (!declared->root) return std::nullopt;
   const Json& program = now.at("program");
-  if (program.is_null() || digest_of(program) != declared->digest) return declared->root_options;
+  if (program.is_null()) return declared->root_options;
+  // A hard link that an earlier Keel did not make waits for the restart that the VM needs anyway.
+  const bool had_it_before_upgrade =
+      now.value("old_kernel", Json()) == true && digest_of(program) == declared->root->id_without_links();
+  if (digest_of(program) != declared->digest && !(had_it_before_upgrade && replaces.empty()))
+    return declared->root_options;
   // An earlier root may have left files that this one lacks.
   if (declared->root_options.whole) return RootOptions{.whole = true, .is_current = true};
   return std::nullopt;

@@ -21,6 +21,7 @@ struct Step {
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.
   bool has_run = false;               // It gets the declared job without running it again.
+  bool has_other_release = false;     // `replaces` has more than new sizes, or a restart that waits.
   std::string obstacle;               // Why it cannot be made as declared.
   std::vector<std::string> exposes;   // Hostnames that it lacks, or has with other settings.
   std::vector<std::string> unexposes;
@@ -54,7 +55,7 @@ Result<> compare(ApiClient& api, Step& step);
 Result<> grow(ApiClient& api, const Step& step);
 Result<> declare(ApiClient& api, const Step& step);
 // Equal for two files that give the same VMs the same releases and sizes. It is stored, so it leaves out the
-// values of secrets.
+// values of secrets, and also hard links, as 0.5.0's did.
 std::string digest_of_releases(const std::vector<Declaration>& declarations);
 
 }  // namespace keel::cli

@@ -78,6 +78,12 @@ std::string digest_of(const NewProgram& with) {
   return with.files ? root_json(with.program.environment).get<std::string>() : with.program.sha256;
 }
 
+// With the settings that 0.5.0 left out.
+uint64_t full_hash_of(const Exchange& exchange, const NewProgram& with) {
+  return hash64(encode(std::vector{exchange.parameter("whole_root"), exchange.parameter("own_grace_ms")}),
+                hash_of(exchange, with.program, digest_of(with)));
+}
+
 // A repeat may reach a host of 0.5.0, or follow an attempt that did, and must then have the id which that
 // gives.
 Result<uint64_t> id_of(const Node& node, const Exchange& exchange, VmId vm, const RestartRequest& request) {
@@ -89,8 +95,7 @@ Result<uint64_t> id_of(const Node& node, const Exchange& exchange, VmId vm, cons
   const uint64_t id =
       node.level() < kEighthLevel
           ? older
-          : past_restarts::id_of(name,
-                                 request.back ? older : hash_of(exchange, program, digest_of(request.with)));
+          : past_restarts::id_of(name, request.back ? older : full_hash_of(exchange, request.with));
   const bool may_have_other_times =
       request.with.files && !program.sha256.empty() && !name.starts_with(files::kDrawnRequest);
   if (!may_have_other_times || node.knows_restart(vm, id)) return id;

@@ -15,6 +15,11 @@ namespace {
 
 constexpr size_t kMostHashes = 4 * limits::kNamedRuns;  // A job has one or two.
 constexpr const char* kSeenUpTo = "seen up to";         // A key beside that of the releases.
+// Likewise, for the previous release when a host that remembers work first restarted the VM.
+constexpr const char* kReplacedUnseen = "replaced unseen";
+// The values of the hashes.
+constexpr const char* kDone = "1";
+constexpr const char* kPerhapsDone = "?";
 
 Work work_of(const Release& release) {
   return {task_of(release.program), release.contents, release.root_contents};
@@ -26,28 +31,71 @@ std::vector<std::string> hashes_of(const Work& work) {
   return hashes;
 }
 
+// Stands for the task with any root at all.
+std::string any_root_of(const Work& work) { return encode(hash64("any root", work.task)); }
+
+// One from below level 5 has the number 1, however many came before it.
+bool is_numbered(const Release& release) { return release.number > 1 || release.knows_root; }
+
+// An earlier Keel did not record which of a release's files its own root had.
+bool has_unknown_root(const Release& release) {
+  return !release.contents.empty() && release.root_contents.empty();
+}
+
 bool does(const Release& release, const Work& work) {
   const std::vector hashes = hashes_of(work);
   return std::ranges::find_first_of(hashes, hashes_of(work_of(release))) != hashes.end();
 }
 
 bool has_run(const std::optional<Release>& previous, const DeviceState& state) {
-  return previous && stays_ended(state, *previous);
+  return previous && stays_ended(state, *previous) && !was_stopped_worker(*previous, state);
 }
 
-// The work of every release up to this number is remembered, or kept.
-uint64_t seen_up_to(const DeviceState& state) {
-  const auto found = state.extensions.find({extension::kReleases, kSeenUpTo});
+bool is_job_that_ran(const std::optional<Release>& current, const DeviceState& state) {
+  return current && !runs::awaits_start(state) && !was_stopped_worker(*current, state) &&
+         (!current->run.empty() || has_finished(*current, state.exit));
+}
+
+std::string_view memory_of(const DeviceState& state, const std::string& hash) {
+  const auto found = state.extensions.find({extension::kWork, hash});
+  return found == state.extensions.end() ? std::string_view() : found->second;
+}
+
+void note(Journal& journal, const Release& job, const char* verdict) {
+  if (job.program.has_root() && job.contents.empty()) return;  // They are learnt before it is dropped.
+  const auto write = [&](std::string hash, const char* value) {
+    if (const std::string_view old = memory_of(journal.state(), hash); old != value && old != kDone)
+      journal.record(device::Extension{extension::kWork, std::move(hash), value});
+  };
+  for (std::string& hash : hashes_of(work_of(job))) write(std::move(hash), verdict);
+  if (has_unknown_root(job)) write(any_root_of(work_of(job)), kPerhapsDone);
+}
+
+uint64_t number_at(const DeviceState& state, const char* key) {
+  const auto found = state.extensions.find({extension::kReleases, key});
   return found == state.extensions.end() ? 0
                                          : decode<uint64_t>(Bytes(std::string(found->second))).value_or(0);
 }
 
+// The work of every release up to this number is remembered, or kept.
+uint64_t seen_up_to(const DeviceState& state) { return number_at(state, kSeenUpTo); }
+
 bool knows_all(const Releases& kept, const DeviceState& state) {
   const uint64_t seen = seen_up_to(state);
   const auto is_later = [&](const std::optional<Release>& release) {
-    return release && release->number > seen ? 1U : 0U;
+    return release && release->number > seen && is_numbered(*release) ? 1U : 0U;
   };
   return kept.last_number <= seen + is_later(kept.current) + is_later(kept.previous);
+}
+
+bool may_have_done(const Work& work, const Releases& kept, const DeviceState& state) {
+  const auto may_do = [&](const Release& release) {
+    return does(release, work) || (has_unknown_root(release) && task_of(release.program) == work.task);
+  };
+  const auto is_noted = [&](const std::string& hash) { return !memory_of(state, hash).empty(); };
+  return !knows_all(kept, state) || std::ranges::any_of(hashes_of(work), is_noted) ||
+         is_noted(any_root_of(work)) || (is_job_that_ran(kept.current, state) && may_do(*kept.current)) ||
+         ((has_run(kept.previous, state) || may_have_finished_unseen(kept, state)) && may_do(*kept.previous));
 }
 
 }  // namespace
@@ -72,22 +120,52 @@ bool may_be_job(const Program& program) {
 
 bool is_same(const Release& one, const Release& other) { return does(one, work_of(other)); }
 
+bool pays_unasked(const DeviceState& state) {
+  const auto has_swaps = [](const auto& stream) { return stream.second.issued() > 0; };
+  return std::ranges::any_of(state.streams, has_swaps) && !state.has_paged_clients() &&
+         state.replies.clients().size() == 0;
+}
+
+bool was_stopped_worker(const Release& release, const DeviceState& state) {
+  return release.in_doubt && !pays_unasked(state);
+}
+
+bool may_repeat(const Release& next, const Release& old, const DeviceState& state) {
+  return repeats_work(next, old) &&
+         (!was_stopped_worker(old, state) || !next.run.empty() || is_same_release(old, next));
+}
+
+bool may_have_finished_unseen(const Releases& kept, const DeviceState& state) {
+  const std::optional<Release>& old = kept.previous;
+  const uint64_t unseen = number_at(state, kReplacedUnseen);
+  return old && !old->finished && old->run.empty() && may_be_job(old->program) &&
+         (unseen == 0 || unseen == old->number);
+}
+
 Work learn(Releases& kept, uint64_t task, const FileContents& contents) {
   if (kept.current && !contents.current.empty()) kept.current->contents = contents.current;
   if (kept.previous && !contents.previous.empty()) kept.previous->contents = contents.previous;
-  const bool keeps_root = kept.current && !contents.next.empty() && contents.root.empty();
+  for (std::optional<Release>* first : {&kept.current, &kept.previous}) {  // Its root came to an empty disk.
+    if (*first && (*first)->number == 1 && (*first)->knows_root && has_unknown_root(**first))
+      (*first)->root_contents = (*first)->contents;
+  }
+  const bool keeps_root = kept.current && contents.next == contents.current && contents.root.empty();
   return {task, contents.next, keeps_root ? kept.current->root_contents : contents.root};
 }
 
 Precedent precedent_of(const Work& work, const Releases& kept, const DeviceState& state) {
-  if (kept.current && !runs::awaits_start(state) && does(*kept.current, work)) return Precedent::current;
-  if (has_run(kept.previous, state) && does(*kept.previous, work))
-    return kept.previous->withdrawn ? Precedent::withdrawn : Precedent::earlier;
-  const auto is_remembered = [&](const std::string& hash) {
-    return state.extensions.contains({extension::kWork, hash});
-  };
-  if (std::ranges::any_of(hashes_of(work), is_remembered)) return Precedent::earlier;
-  return knows_all(kept, state) ? Precedent::none : Precedent::unknown;
+  if (kept.current && !runs::awaits_start(state) && does(*kept.current, work)) {
+    const bool may_be_batch = may_be_job(kept.current->program) && kept.current->run.empty();
+    return may_be_batch && !state.exit && pays_unasked(state) ? Precedent::unfinished : Precedent::current;
+  }
+  if (const std::optional<Release>& old = kept.previous; old && does(*old, work)) {
+    if (old->withdrawn && stays_ended(state, *old)) return Precedent::withdrawn;
+    if (has_run(old, state)) return Precedent::earlier;
+  }
+  const auto is_done = [&](const std::string& hash) { return memory_of(state, hash) == kDone; };
+  if (std::ranges::any_of(hashes_of(work), is_done)) return Precedent::earlier;
+  if (!may_have_done(work, kept, state)) return Precedent::none;
+  return pays_unasked(state) ? Precedent::suspected : Precedent::unknown;
 }
 
 bool has_room(const DeviceState& state) {
@@ -96,23 +174,20 @@ bool has_room(const DeviceState& state) {
                        kMostHashes);
 }
 
-void remember(Journal& journal, const Release& job) {
-  if (job.program.has_root() && job.contents.empty()) return;  // They are learnt before it is dropped.
-  for (std::string& hash : hashes_of(work_of(job))) {
-    if (!journal.state().extensions.contains({extension::kWork, hash}))
-      journal.record(device::Extension{extension::kWork, std::move(hash), "1"});
-  }
-}
+void remember(Journal& journal, const Release& job) { note(journal, job, kDone); }
 
 void remember(Journal& journal, const Releases& kept) {
   const DeviceState& state = journal.state();
   if (has_run(kept.previous, state)) remember(journal, *kept.previous);
-  if (kept.current && !runs::awaits_start(state) &&
-      (!kept.current->run.empty() || has_finished(*kept.current, state.exit)))
-    remember(journal, *kept.current);
+  if (may_have_finished_unseen(kept, state)) note(journal, *kept.previous, kPerhapsDone);
+  if (is_job_that_ran(kept.current, state)) remember(journal, *kept.current);
 }
 
 void note_seen(Journal& journal, const Releases& kept, bool for_good) {
+  if (number_at(journal.state(), kReplacedUnseen) == 0) {
+    journal.record(device::Extension{extension::kReleases, kReplacedUnseen,
+                                     encode(kept.previous ? kept.previous->number : UINT64_MAX)});
+  }
   const uint64_t seen = for_good ? UINT64_MAX : kept.last_number;
   if (knows_all(kept, journal.state()) && seen > seen_up_to(journal.state()))
     journal.record(device::Extension{extension::kReleases, kSeenUpTo, encode(seen)});

@@ -35,6 +35,12 @@ bool may_be_unfinished_batch(const Program& old, const Program& next) {
          work::task_of(old) == work::task_of(next);
 }
 
+bool may_go_back_to_finished_job(uint64_t number, const Releases& all, const DeviceState& state) {
+  return work::may_have_finished_unseen(all, state) && all.previous->number == number &&
+         all.find(number) != nullptr && all.current && work::may_be_job(all.current->program) &&
+         (has_finished(*all.current, state.exit) || work::pays_unasked(state));
+}
+
 }  // namespace
 
 void Primary::restart(RestartRequest request, Callback<> done) {
@@ -109,6 +115,13 @@ Result<Release> Primary::choose_release(const RestartRequest& request) {
   const DeviceState& state = journal_.state();
   Releases all = releases();
   if (request.back) {
+    if (may_go_back_to_finished_job(*request.back, all, state)) {
+      return fail(
+          Errc::conflict, reason::kJobHasRun,
+          "release {} may be a job that finished before Keel was upgraded, and going back would run it "
+          "again. If it is a worker, say so first with `keel vm set --kind worker`",
+          *request.back);
+    }
     if (const Release* found = all.find(*request.back)) return *found;
     return fail(Errc::conflict, "the VM does not keep release {}", *request.back);
   }

@@ -8,6 +8,7 @@
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/devices/recovered_memory.h"
+#include "protocol/devices/work.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -365,7 +366,7 @@ void Restart::step(Stopping& state) {
                        kTooEarlyToHold));
   // It may have finished only now.
   if (const auto& old = progress_.before.current;
-      progress_.once && old && repeats_work(progress_.next, *old)) {
+      progress_.once && old && work::may_repeat(progress_.next, *old, devices())) {
     progress_.next.finished = has_finished(*old, progress_.old_exit);
     progress_.next.in_doubt = old->in_doubt;
   }

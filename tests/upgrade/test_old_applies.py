@@ -1,0 +1,177 @@
+"""Files that an earlier release has applied mean the same after the upgrade, and none runs a job twice."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness import BUILD, wait_for
+from keel_client import Client
+from test_apply import write_vms
+from test_apply_jobs import payments
+from test_restart import REFUSED, STARTER, keel
+from upgrade.test_old_roots import upgrade_together
+from upgrade.test_rolling import site  # noqa: F401
+
+
+def released(*versions):
+    return pytest.mark.parametrize("site", versions, indirect=True)
+
+
+def upgrade(site):  # noqa: F811
+    upgrade_together(site)
+    c = site.cluster
+    wait_for(lambda: all(vm["protected"] for vm in c.get("/v1/vms")["vms"]), "protection", 120)
+    c.keel("host", "raise-level")
+
+
+def root_with(folder, files, links={}, program=STARTER):
+    """Gives the keys of a file that has it."""
+    shutil.rmtree(root := folder / "root", ignore_errors=True)
+    root.mkdir()
+    shutil.copy(program, root / "app")
+    for name, text in files.items():
+        (root / name).write_text(text)
+    for name, first in links.items():
+        os.link(root / first, root / name)
+    return {"root": "root", "program": "/app", "disk": 32}
+
+
+def job(folder, payee, *ending, **keys):
+    usual = {"name": "job", "program": str(STARTER), "args": [f"swap={payee}", *(ending or ["exit=0"])]}
+    return write_vms(folder, **usual | keys)
+
+
+def apply_as_released(site, file):  # noqa: F811
+    site.keel("apply", file, "--yes", "--watch", 0)
+
+
+def apply(cluster, file, *options):
+    return keel(cluster, "apply", file, "--yes", "--watch", 0, *options).returncode, payments(cluster)
+
+
+@released("0.5.0")
+def test_a_job_whose_root_came_on_top_of_another_does_not_run_again(site, tmp_path):  # noqa: F811
+    def file(month, **keys):
+        return job(tmp_path, month, kind="job", **root_with(tmp_path, {month: month, "latest": month}) | keys)
+
+    c = site.cluster
+    for month in "jan", "feb":
+        apply_as_released(site, file(month))
+        payments(c)
+    upgrade(site)
+    assert [apply(c, file(month)) for month in ("feb", "jan")] == [(0, 2), (REFUSED, 2)]
+    for paid, month in enumerate(["mar", "apr"], 3):  # After the second, the VM keeps neither old release.
+        assert apply(c, file(month)) == (0, paid)
+        assert [apply(c, file(old)) for old in ("feb", "jan")] == [(REFUSED, paid)] * 2
+    assert apply(c, file("feb", run="again")) == (0, 5)
+
+
+@released("0.4.0", "0.5.0")
+@pytest.mark.parametrize("ending", [["sleep=600000"], ["sleep=5000", "exit=1"]], ids=["runs", "failed"])
+def test_a_forgotten_job_does_not_run_again_whatever_the_present_one_does(
+        site, tmp_path, ending):  # noqa: F811
+    c = site.cluster
+    for month in "jan", "feb":
+        apply_as_released(site, job(tmp_path, month))
+        payments(c)
+    site.keel("vm", "restart", "job", "--program", STARTER, "--up-after", 0, "--", "swap=mar", *ending)
+    c.wait_for_vm("job", lambda vm: vm["swaps_answered"] == 3 and (vm["exit"] or "exit=1" not in ending))
+    upgrade(site)
+    refused = keel(c, "apply", job(tmp_path, "jan"), "--yes", "--watch", 0)
+    assert (refused.returncode, c.vm("job")["swaps_issued"]) == (REFUSED, 3)
+    assert "may have run this job" in refused.stdout + refused.stderr
+
+
+@released("0.2.0", "0.3.0")
+@pytest.mark.parametrize("rooted", [False, True], ids=["executable", "root"])
+def test_a_job_whose_end_no_release_recorded_does_not_run_again(site, tmp_path, rooted):  # noqa: F811
+    def file(month, **keys):
+        return job(tmp_path, month, **keys | (root_with(tmp_path, {"batch": month}) if rooted else {}))
+
+    c = site.cluster
+    for month in "jan", "feb":
+        apply_as_released(site, file(month))
+        payments(c)
+    upgrade(site)
+    assert apply(c, file("jan"), "--no-way-back") == (REFUSED, 2)
+    assert (keel(c, "vm", "restart", "job", "--back").returncode, payments(c)) == (REFUSED, 2)
+    assert apply(c, file("mar", kind="job", run="mar"), "--no-way-back") == (0, 3)
+    assert apply(c, file("jan")) == (REFUSED, 3)
+
+
+@released("0.5.0")
+def test_the_new_command_brings_a_new_batch_to_old_hosts(site, tmp_path):  # noqa: F811
+    def file(month, mode=0o644):
+        keys = root_with(tmp_path, {"batch": month})
+        (tmp_path / "root/batch").chmod(mode)
+        return job(tmp_path, "all", **keys)
+
+    c = site.cluster
+    apply_as_released(site, file("jan"))
+    payments(c)
+    assert apply(c, file("jan", 0o664)) == (REFUSED, 1)
+    assert [apply(c, file(month)) for month in ("feb", "jan")] == [(0, 2), (REFUSED, 2)]
+
+
+@released("0.5.0")
+def test_the_same_file_finishes_an_old_rollout_whose_root_has_a_hard_link(site, tmp_path):  # noqa: F811
+    def file(version):
+        return write_vms(tmp_path, name="w", count=2, kind="worker",
+                         **root_with(tmp_path, {"a": "x", "version": version}, {"b": "a"}))
+
+    def releases():
+        return {vm["program"]["release"] for vm in c.get("/v1/vms")["vms"] if vm["program"]}
+
+    c = site.cluster
+    apply_as_released(site, file("1"))
+    with subprocess.Popen([site.build / "bin/keel", "--profile", c.profile, "apply", file("2"), "--yes",
+                           "--watch", "600"]) as old:
+        try:
+            wait_for(lambda: 2 in releases(), "the first VM's restart", 120)
+        finally:
+            old.kill()
+    assert keel(c, "apply", file("3"), "--yes").returncode == REFUSED
+    c.keel("apply", file("2"), yes=True, watch=0)
+    assert [c.vm(vm)["program"]["release"] for vm in ("w-1", "w-2")] == [2, 2]
+
+
+@released("0.5.0")
+@pytest.mark.parametrize("whole", [False, True], ids=["usual", "whole"])
+def test_a_hard_link_that_was_never_made_waits_for_a_restart(site, tmp_path, whole):  # noqa: F811
+    def file(files, links={}):
+        return write_vms(tmp_path, name="w", kind="worker", whole_root=whole,
+                         **root_with(tmp_path, files, links))
+
+    c = site.cluster
+    apply_as_released(site, file({"a": "x", "b": "x", "version": "1"}))
+    apply_as_released(site, last := file({"a": "x", "version": "2"}, {"b": "a"}))
+    count = [int(c.send("w", "count")) for _ in range(5)][-1]
+    upgrade(site)
+    c.wait_for_vm("w", lambda vm: vm["old_kernel"])
+    assert c.keel("apply", last, yes=True, watch=0)["changes"] == []
+    assert int(c.send("w", "count")) == count + 1
+
+
+@released("0.2.0")
+def test_a_restart_without_a_root_needs_no_room_on_an_unlisted_disk(site, tmp_path):  # noqa: F811
+    root_with(tmp_path, {f"file{n}": "x" for n in range(300)}, program=BUILD / "guests/filer")
+    site.keel("vm", "create", "w", "--root", tmp_path / "root", "--program", "/app", "--disk", 16)
+    site.cluster.send("w", "fill /full")
+    upgrade(site)
+    site.cluster.keel("vm", "restart", "w", program="/app")
+    assert site.cluster.send("w", "size /file0") == "1"
+
+
+@released("0.5.0")
+def test_the_python_client_copies_into_a_vm_that_had_copies_before(site, tmp_path):  # noqa: F811
+    c = site.cluster
+    root_with(tmp_path, {})
+    site.keel("vm", "create", "w", "--root", tmp_path / "root", "--program", "/app", "--disk", 32)
+    assert c.call("PUT", "/v1/vms/w/file?path=/monday", b"monday").status == 200
+    upgrade(site)
+    c.keel("vm", "restart", "w", program="/app")
+    with Client(c.profile) as client:
+        client.call("PUT", "/v1/vms/w/file?path=/tuesday", b"tuesday").check()
+        assert client.call("GET", "/v1/vms/w/file?path=/tuesday").body == b"tuesday"
