@@ -610,7 +610,7 @@ def test_a_vm_that_exits_with_a_swap_while_the_lease_store_is_down_is_not_delete
     c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["swaps_issued"] == 1, via=["h1"])
     c.dev("kill", *hosts)
     c.dev("heal", store)
-    c.wait_for_vm("job", lambda vm: vm["state"] == "paused")
+    c.wait_for_vm("job", lambda vm: vm["state"] == "unknown" and "no majority" in vm["reason"])
     with suppress(CommandFailed):
         c.keel("vm", "delete", "job")
     assert c.call("GET", "/v1/vms/job").status == 200
@@ -623,7 +623,7 @@ def test_a_vm_that_has_exited_with_a_swap_is_not_deleted_while_it_has_no_primary
            "swap=owing", "exit=0")
     c.wait_for_vm("owing", lambda vm: vm["state"] == "exited" and vm["swaps_answered"] == 0)
     c.dev("kill", *hosts)
-    c.wait_for_vm("owing", lambda vm: vm["state"] == "paused")
+    c.wait_for_vm("owing", lambda vm: vm["state"] == "unknown" and "no majority" in vm["reason"])
     assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "owing").message
     c.keel("vm", "delete", "owing", "--accept-loss")
 

@@ -66,7 +66,7 @@ def test_a_deleted_vm_that_runs_beyond_a_cut_hides_no_paused_one(start_cluster):
     cluster.create_vm("teller", hosts=["h4", "h5", "h1"])
     cluster.dev("partition", "h1", "h2", from_=["h3", "h4", "h5", "lease-store"])
     cluster.dev("kill", "h4")
-    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h5"])
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "unknown", via=["h5"])
     cluster.call("DELETE", "/v1/vms/old?accept_loss=true", via=["h5"], patience=30).check()
 
     def from_a_host_that_has_the_lease_store():
@@ -74,7 +74,33 @@ def test_a_deleted_vm_that_runs_beyond_a_cut_hides_no_paused_one(start_cluster):
             return cluster.keel("status")
 
     counts = wait_for(from_a_host_that_has_the_lease_store, "a status", timeout=120)["vms"]
-    assert (counts["running"], counts["paused"]) == (0, 1)
+    assert (counts["running"], counts["paused"], counts["unknown"]) == (0, 0, 1)
+
+
+@pytest.mark.network_faults
+def test_a_vm_that_runs_beyond_a_cut_is_not_called_paused(start_cluster):
+    cluster = start_cluster(hosts=5)
+    cluster.create_vm("teller", hosts=MEMBERS)
+    for host in ("h1", "h2"):
+        cluster.dev("partition", host, from_=["h3", "h4", "h5"])
+    end = time.monotonic() + 10
+    while time.monotonic() < end:
+        states = [vm["state"] for vm in cluster.get("/v1/vms", via=["h4"], patience=10)["vms"]]
+        cluster.send("teller", "count", via=["h1"])
+        assert states != ["paused"]
+        time.sleep(0.5)
+
+
+def test_a_vm_with_two_silent_hosts_is_called_paused_once_they_are_declared_lost(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=5, racks=5, stand_ins=False)
+    cluster.create_vm("teller", hosts=MEMBERS)
+    cluster.dev("kill", "h1", "h2")
+    shown = cluster.wait_for_vm("teller", lambda vm: "no majority" in vm["reason"], via=["h4"])
+    assert shown["state"] == "unknown"
+    cluster.keel("vm", "export", "teller", tmp_path / "export", host="h3")
+    cluster.keel("host", "lost", "h1", "h2", accept_loss=True)
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h4"])
+    wait_for(lambda: cluster.get("/v1/status", ["h4"])["vms"]["paused"] == 1, "the status to agree")
 
 
 def test_a_lone_backup_waits_for_a_majority(cluster):
@@ -86,7 +112,7 @@ def test_a_lone_backup_waits_for_a_majority(cluster):
         cluster.dev("kill", "h2", only_daemon=True)
         time.sleep(3)
         shown = cluster.keel("vm", "show", "teller")
-        assert shown["state"] == "paused" and "majority" in shown["reason"]
+        assert shown["state"] == "unknown" and "majority" in shown["reason"]
         assert not failovers(cluster)
 
         returned_ns = time.time_ns()

@@ -210,7 +210,7 @@ def test_lists_and_status_ask_the_primary_across_a_split(start):
     cluster = start(hosts=5)
     for host in ("h1", "h2"):
         cluster.dev("partition", host, from_=["h3", "h4", "h5"])
-    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h4"])
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "unknown" and "majority" in vm["reason"], ["h4"])
     cluster.send("teller", "count", via=["h1"])
     for _ in range(3):  # A command picks its host at random.
         assert [vm["state"] for vm in cluster.keel("vm", "list")["vms"]] == ["running"]
@@ -236,7 +236,7 @@ def test_a_vm_with_no_primary_is_not_deleted_through_a_host_that_lacks_its_recor
     keel("--profile", profile_of(cluster, "h1"), "vm", "create", "job", program=BUILD / "guests/starter",
          hosts=",".join(MEMBERS))
     cluster.dev("kill", "h1", "h2")
-    cluster.wait_for_vm("job", lambda vm: vm["state"] == "paused", via=["h5"])
+    cluster.wait_for_vm("job", lambda vm: vm["state"] == "unknown" and "majority" in vm["reason"], ["h5"])
     assert "--accept-loss" in failure("--profile", profile_of(cluster, "h5"), "vm", "delete", "job").message
 
 

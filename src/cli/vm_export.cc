@@ -53,8 +53,15 @@ class PatchStream {
   uint64_t pages_ = 0;
 };
 
-// A host that is cut off cannot call a VM paused, but it may be all that is left of its cluster.
-bool lacks_primary(const Json& vm) { return vm.at("state") == "paused" || vm.at("primary").is_null(); }
+// A host that hears no majority cannot call a VM paused, but it may have all that is left of it.
+bool lacks_primary(const Json& vm) {
+  const Json& replicas = vm.at("replicas");
+  const auto silent = std::count_if(replicas.begin(), replicas.end(), [](const Json& replica) {
+    return replica.value("member", false) && replica.at("state") == "unreachable";
+  });
+  return vm.at("state") == "paused" || vm.at("primary").is_null() ||
+         (vm.at("state") == "unknown" && silent > 1);
+}
 
 // Nobody knows the last commit until a new primary has adopted a log. A VM that stays paused may never get
 // one, and must still be exportable.

@@ -143,6 +143,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
           !std::ranges::all_of(hosts, [&](const HostId& host) { return reports.contains(host); });
       overview_.reports = std::move(reports);
       if (!only_vm.empty() && overview_.lease_store_error) recall_record(only_vm);
+      // Silent hosts may be running the VM, unless they were declared lost.
+      if (!only_vm.empty() && store_answers_ && hosts.size() > overview_.reports.size() + kReplicas / 2)
+        list_lost_hosts();
     };
     services_.node.survey_with_detours(hosts, only_vm, kSurveyWait, part<std::map<HostId, HostReport>>(take));
   }

@@ -29,6 +29,7 @@ class ViewsTest : public ::testing::Test {
 
 TEST_F(ViewsTest, ADeposedHolderIsNotShownAsRunningIt) {
   runs_on(kA, 1);
+  overview_.reports[kC] = {};
   EXPECT_EQ(vm().at("state"), "paused");
   EXPECT_EQ(vm().at("primary"), "b");
   EXPECT_THAT(vm().at("reason"), HasSubstr("its primary b does not answer"));
@@ -43,6 +44,7 @@ TEST_F(ViewsTest, AHolderNewerThanTheRecordWins) {
 
 TEST_F(ViewsTest, AnEarlierVmOfTheSameNameIsLeftOut) {
   runs_on(kA, 9, {77});
+  overview_.reports[kC] = {};
   EXPECT_EQ(vms_json(overview_).size(), 1);
   EXPECT_EQ(vm().at("state"), "paused");
   overview_.records[0].goal.deleted = true;
@@ -82,7 +84,10 @@ TEST_F(ViewsTest, AHostThatMayBeCutOffOrRemovedNeedsAMajorityToCallAVmPaused) {
   overview_.reports[d] = {};
   EXPECT_EQ(status_json(overview_).at("vms").at("paused"), 0);
   overview_.reports[e] = {};
-  EXPECT_EQ(vm().at("state"), "paused") << "most hosts answer";
+  EXPECT_EQ(vm().at("state"), "unknown") << "most hosts answer, but a and b may run it";
+  overview_.lost = {kA};
+  EXPECT_EQ(vm().at("state"), "paused") << "most hosts answer, and b cannot run it alone";
+  overview_.lost.clear();
   overview_.reports = {{kA, {.replicas = {waiting}}}, {kC, {.replicas = {waiting}}}};
   EXPECT_EQ(vm().at("state"), "paused") << "most of its replicas answer";
 }

@@ -24,6 +24,18 @@ void doubt(VmView& view, bool record_is_current) {
   if (!record_is_current) view.primary = {};
 }
 
+bool is_majority_silent(const VmView& view, const Overview& overview) {
+  const auto is_silent = [&](const HostId& host) {
+    return !overview.reports.contains(host) && !overview.lost.contains(host);
+  };
+  if (view.record == nullptr && view.replicas.size() > kReplicas / 2) return false;
+  const size_t silent =
+      view.record != nullptr
+          ? std::ranges::count_if(view.record->members, is_silent, &Member::host)
+          : std::ranges::count_if(overview.hosts, [&](const auto& host) { return is_silent(host.first); });
+  return silent > kReplicas / 2;
+}
+
 // A record from memory may name a holder that has been followed by another.
 void drop_former_primary(VmView& view) {
   const auto is_later = [&](const auto& entry) { return entry.second->promised > view.generation; };
@@ -37,7 +49,7 @@ void drop_former_primary(VmView& view) {
 
 std::optional<VmState> VmView::state() const {
   if (status != nullptr) return status->state;
-  if (out_of_sight || (!primary_answers && trusting_backup())) return std::nullopt;
+  if (out_of_sight || majority_is_silent || (!primary_answers && trusting_backup())) return std::nullopt;
   return VmState::paused;
 }
 
@@ -59,7 +71,9 @@ std::string VmView::reason() const {
   std::string why = !primary          ? "no primary answers"
                     : primary_answers ? fmt::format("{} is not running it", primary)
                                       : fmt::format("its primary {} does not answer", primary);
-  if (!state()) return fmt::format("{}, but its lease on {} has not run out", why, trusting_backup());
+  if (!primary_answers && trusting_backup())
+    return fmt::format("{}, but its lease on {} has not run out", why, trusting_backup());
+  if (majority_is_silent) why += ", and it is paused unless the silent hosts are only cut off";
   for (const auto& [host, replica] : replicas) {
     if (!replica->waiting.empty()) return fmt::format("{}; {}: {}", why, host, replica->waiting);
   }
@@ -151,6 +165,7 @@ std::vector<VmView> view_vms(const Overview& overview) {
   for (auto& [id, view] : by_id) {
     if (overview.records_remembered) drop_former_primary(view);
     if (cut_off) doubt(view, view.record != nullptr && !overview.records_remembered);
+    view.majority_is_silent = view.status == nullptr && is_majority_silent(view, overview);
     views.push_back(std::move(view));
   }
   std::ranges::sort(views, {}, &VmView::name);

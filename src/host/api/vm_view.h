@@ -19,8 +19,9 @@ struct VmView {
   // This host hears neither the lease store nor a majority, of the hosts or of its replicas. So the VM may
   // well have gone on elsewhere.
   bool out_of_sight = false;
+  bool majority_is_silent = false;  // Those members may be dead, or may run it beyond a cut.
 
-  // Nothing if it is out of sight, or if its primary is silent here and a backup still hears it.
+  // Nothing if it may be running unseen.
   std::optional<VmState> state() const;
   std::string_view state_name() const { return state() ? to_string(*state()) : "unknown"; }
   bool is_protected() const { return status != nullptr && status->fully_protected && shared_rack.empty(); }

@@ -54,7 +54,7 @@ function recent(histogram) {
 const failovers = host => samples.get(host.name)?.now.values.get('keel_failovers_total') ?? 0;
 
 function toneOf(vm) {
-  if (vm.state === 'paused' || vm.state === 'halted') return 'bad';
+  if (['paused', 'halted', 'unknown'].includes(vm.state)) return 'bad';
   if (!vm.protected || vm.state === 'starting') return 'warn';
   return vm.state === 'running' ? 'good' : 'idle';
 }
@@ -71,8 +71,8 @@ function showSummary() {
            store.needs_rebuild ? 'run keel lease-store rebuild' : `${answering} of ${store.members.length} members answer`),
       tile('Hosts up', hosts.up < hosts.total ? 'warn' : 'good', `${hosts.up} of ${hosts.total}`,
            `controller: ${controller ?? 'none'}`),
-      tile('VMs running', vms.paused + vms.halted ? 'bad' : 'good', `${vms.running} of ${vms.total}`,
-           `${vms.paused} paused, ${vms.halted} halted`),
+      tile('VMs running', vms.paused + vms.halted + vms.unknown ? 'bad' : 'good', `${vms.running} of ${vms.total}`,
+           `${vms.paused} paused, ${vms.halted} halted${vms.unknown ? `, ${vms.unknown} unknown` : ''}`),
       tile('VMs protected', vms.protected < vms.total ? 'warn' : 'good', `${vms.protected} of ${vms.total}`,
            'three current replicas'),
       tile('Reply p99', 'idle', ...recent('keel_inbox_seconds')),
