@@ -824,6 +824,16 @@ TEST(Release, HardLinksFollowRootsThatDropNamesAndBringThemBack) {
   }
 }
 
+TEST(Release, AHardLinkOnAnEarlierKeelsDisk) {
+  Vm vm({{"books/a", "head"}, {"books/b", "books/a", 0}}, Vm::Maker::earlier_keel);
+  vm.write("/books/log", "row");
+  vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/books/a").inode, {S_IFREG | 0400}); });
+  ASSERT_EQ(vm.give({{"books/a", "head"}, {"books/b", "head"}}), "");
+  // An open bug: nothing tells this link from one of the guest's.
+  const nlink_t names = vm.status("/books/a").st_nlink;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, 1), "names");
+}
+
 TEST(Release, TheGuestsModeOnAnEarlierKeelsDisk) {
   Vm vm({{"book", ""}}, Vm::Maker::earlier_keel);
   vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/book").inode, {S_IFREG | 0400}); });

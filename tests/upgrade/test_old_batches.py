@@ -1,11 +1,14 @@
 """No batch or job that began before an upgrade is begun again after it."""
 
+import io
 import os
 import shutil
+import tarfile
 
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_apply import write_vms
 from test_apply_jobs import payments, restart
 from test_restart import REFUSED, STARTER, keel
@@ -105,3 +108,25 @@ def test_a_restart_that_may_be_from_before_the_upgrade_needs_a_run(site, tmp_pat
     assert [pay(month, 3, f"{month}&run={month}") for month in ("may", "jun")] == [(200, 5), (200, 6)]
     # The VM no longer keeps their releases.
     assert [pay("mar", 4), pay("apr", 4), pay("jul", 4, "apr")] == [(200, 6), (200, 6), (409, 6)]
+
+
+@open_bug("a worker's restart that two others replaced before the upgrade is made again with other times")
+@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
+def test_a_workers_restart_from_long_before_the_upgrade_is_not_made_again(site, tmp_path):  # noqa: F811
+    def deploy(version, time):
+        (root / "version").write_text(version)
+        os.utime(root / "version", (time, time))
+        with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+            tar.add(root, ".")
+        c.call("POST", f"/v1/vms/vm/restart?program=/filer&request={version}", archive.getvalue(),
+               patience=60, timeout=120)
+
+    c, root = site.cluster, filer_root(tmp_path / "root")
+    site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 32, "--kind", "worker",
+              *PLACES)
+    for version in "123":
+        deploy(version, 1)
+    upgrade_together(site)
+    c.wait_until_protected("vm", timeout=120)
+    deploy("1", 2)
+    assert c.send("vm", "read /version") == "3"

@@ -14,4 +14,4 @@ for any program that may be a job, unless the run has a name. `keel` sends no ar
 
 **Cost.** A script that restarts a job through the API, on a VM that had three restarts or a failed one below level 8, must name its runs.
 
-**Tests.** The last two in tests/upgrade/test_old_batches.py.
+**Tests.** Those of restarts in tests/upgrade/test_old_batches.py. The worker's shows what remains.
