@@ -139,10 +139,19 @@ def test_long_polls_between_two_payments_are_no_idle_moment(receiver, root):  # 
     assert keel(till.c, "vm", "delete", till.name).returncode == REFUSED
 
 
-@pytest.mark.parametrize("delay", [0.2, 1])
-def test_polls_after_a_booked_payment_are_one_however_short(receiver, root, delay):  # noqa: F811
-    till = poll_after_a_payment("/follow?alice", delay, receiver, root)
+def test_nor_are_quick_ones_after_a_write(receiver, root):  # noqa: F811
+    assert poll_after_a_payment("/trail", 0, receiver, root).refusal() == "swaps_owed"
+
+
+def test_long_polls_after_a_booked_payment_are_one(receiver, root):  # noqa: F811
+    till = poll_after_a_payment("/follow?alice", 1, receiver, root)
     assert (till.restart().returncode, till.booked()) == (0, ["alice"])
+
+
+def test_a_log_is_no_book(till):
+    till.ask("/log?alice")
+    till.await_console("booked alice")
+    assert till.restart().returncode == 0
 
 
 @open_bug("a write about something else passes for the booking of a payment, which the next program repeats")

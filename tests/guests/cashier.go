@@ -8,6 +8,8 @@
 //	/check     answers, sends its outlet a GET, and then pays
 //	/ponder    answers, pays, and books only an hour later
 //	/dawdle    pays, and pays again and answers an hour later
+//	/log       logs it in /log, answers, pays, and books it only on the console
+//	/trail     as /watch, but it logs the debit
 //	/linger    makes a debit, and an hour later a credit, books both and answers
 //	/watch     answers, makes a debit, and keeps sending its outlet a GET, as if for the moment to credit
 //	/follow    answers, pays, and keeps sending its outlet a GET, as if for more work
@@ -122,6 +124,11 @@ func main() {
 			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
 		},
 		"/dawdle": func(name string) { pay(name); time.Sleep(time.Hour); pay(name) },
+		"/log": func(name string) {
+			add("/log", name)
+			go func() { send(name); fmt.Println("booked", name) }()
+		},
+		"/trail": func(string) { go func() { send("debit"); add("/log", "debit"); watch() }() },
 		"/linger": func(string) {
 			send("debit")
 			fmt.Println("pondering")

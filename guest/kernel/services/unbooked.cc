@@ -16,7 +16,7 @@ struct Payment {
 std::array<Payment, 16> payments;
 uint64_t requests = 0;
 uint64_t oldest_open_request = 0;
-bool is_listening = false;
+bool listens = false;
 bool keeps_books = false;
 uint64_t changes = 1;
 
@@ -37,7 +37,9 @@ void note_request_ended(uint64_t request, bool answered, uint64_t oldest_open) {
   }
 }
 
-void note_listening() { is_listening = true; }
+void note_listening() { listens = true; }
+
+bool is_listening() { return listens; }
 
 void note_files_changed() {
   payments = {};
@@ -46,11 +48,12 @@ void note_files_changed() {
 
 uint64_t file_changes() { return changes; }
 
-void note_data_written() { keeps_books = is_listening; }
+void note_data_written() { keeps_books = listens; }
+
+bool has_open_request(uint64_t up_to) { return oldest_open_request != 0 && oldest_open_request <= up_to; }
 
 bool add(uint64_t serial, uint64_t latest_request) {
-  const bool may_be_awaited = oldest_open_request != 0 && oldest_open_request <= latest_request;
-  if (!may_be_awaited && !keeps_books) return false;
+  if (!has_open_request(latest_request) && !keeps_books) return false;
   Payment& first_to_go = *std::ranges::max_element(payments, {}, &Payment::last_request);
   if (latest_request < first_to_go.last_request) first_to_go = {serial, latest_request};
   return true;

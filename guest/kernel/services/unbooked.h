@@ -4,7 +4,7 @@
 // things show that it can have recorded it: a change of its files, and its answer to a request that it had
 // before it paid. Until one of those, the outcome is *unbooked* if there is reason to expect one:
 // - such a request is still open, or
-// - the program *keeps books*: it has written to a file since it began to listen.
+// - the program *keeps books*: since it began to listen, it has written to a file that it also reads.
 //
 // Nothing here allocates, and no time counts.
 #pragma once
@@ -20,6 +20,7 @@ uint64_t latest_request();
 void note_request_ended(uint64_t request, bool answered, uint64_t oldest_open);
 
 void note_listening();
+bool is_listening();
 void note_files_changed();
 void note_data_written();
 uint64_t file_changes();  // From 1.
@@ -28,5 +29,6 @@ uint64_t file_changes();  // From 1.
 // there is no sign to expect.
 bool add(uint64_t serial, uint64_t latest_request);
 bool has(uint64_t serial);
+bool has_open_request(uint64_t up_to);
 
 }  // namespace keel::kernel::unbooked

@@ -15,3 +15,6 @@ after a dropped response. Holding new swaps back until the doubts end would let 
 A service whose background payments leave no gap is still refused, and so is one like this that still has the kernel of 0.5.0.
 
 **Test.** tests/test_plain_restarts.py.
+
+**What that fix missed.** A developer (a model) saw `test_a_restart_waits_for_the_keyed_retry_of_a_dropped_response` fail in half its runs on a busy machine. A retry that was answered at once was never doubted,
+since it was far from a timeout. Now the outcome of any retry is.

@@ -9,12 +9,14 @@
 **Fix.** At first a read was a poll only if it renewed one that had taken over 0.4 s, since the last payment. A long poll between two payments still passed.
 A tester (a model) found that the retry of a slow 504 did too, and a read whose path another client had just read. A read that was sent beside the debit never counted. And a poll that did count kept every later outcome owed, so an idle service was refused its restart.
 
-Now no time counts, and each read holds only the outcomes that may be its transfer's (guest/kernel/services/http/open_read.h). One that repeats the path and query of a read that has just been answered with no error
+Now each read holds only the outcomes that may be its transfer's (guest/kernel/services/http/open_read.h). One that repeats the path and query of a read that has just been answered with no error
 lets go of those that the program [can have recorded](a-sleeping-program-was-ended-before-it-booked.md).
 
-**What remains.** A program that writes a file after its debit, and then polls for the moment to credit, is like one that books a payment and polls for the next. Quick polls of that kind used to keep it from being ended, and no longer do.
+**What remains.** A program that writes a file after its debit, and then long-polls for the moment to credit, is like one that books a payment and polls for the next.
+
+**A failed try.** With no time at all, a loop of quick reads after a write passed too, which had been refused. So the 0.4 s stays as a further condition: it can hold an outcome, but no longer frees one by itself.
 
 **Cost.** A program that pays for each piece of news is idle only once it has recorded that and a poll has brought none. One whose query changes with every poll must also pause once.
 An unrelated poll that begins just as an outcome is read holds that until it is answered.
 
-**Tests.** tests/test_slow_reads.py, and `test_long_polls_between_two_payments_are_no_idle_moment` with the test after it.
+**Tests.** tests/test_slow_reads.py, and `test_long_polls_between_two_payments_are_no_idle_moment` with the two after it.

@@ -8,6 +8,7 @@
 #include "kernel/services/files/locks.h"
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/shared_mappings.h"
+#include "kernel/services/files/sought.h"
 #include "kernel/services/processes/process_memory.h"
 #include "kernel/services/unbooked.h"
 
@@ -31,7 +32,7 @@ bool change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps
 }
 
 // As in Linux, a disk that is nearly full takes as much as fits. So does memory.
-size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes, bool is_cache) {
+size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
   const size_t in_first_block = files::kBlockSize - offset % files::kBlockSize;
   for (bytes = bytes.substr(0, kMostAtOnce);;
        bytes = bytes.substr(0, std::max(bytes.size() / 2, in_first_block))) {
@@ -39,7 +40,7 @@ size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes, bo
       check_memory_for_mapped(file, offset, bytes.size());
       const bool lasts =
           change_content(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
-      if (lasts && !is_cache) unbooked::note_data_written();
+      if (lasts && sought.has(file)) unbooked::note_data_written();
       return bytes.size();
     } catch (const Failure& refusal) {
       if ((refusal.error != ENOSPC && refusal.error != ENOMEM) || bytes.size() <= in_first_block) throw;
@@ -58,6 +59,7 @@ int64_t sys_getdents64(int descriptor, uint64_t address, unsigned size) {
   if (!volume().is_folder(folder.inode)) return -ENOTDIR;
   if (folder.status().st_nlink == 0) return -ENOENT;
   const std::span<char> out = writable(address, size);
+  sought.add(files::Inode{folder.inode});
   size_t used = 0;
   bool full = false;
   volume().list(folder.inode, folder.position, [&](const files::Entry& entry) {
@@ -146,6 +148,7 @@ int64_t DiskFile::write(std::string_view bytes) {
 
 int64_t DiskFile::read_at(std::span<char> out, uint64_t offset) {
   if (volume().is_folder(inode)) return -EISDIR;
+  sought.add(files::Inode{inode});
   const size_t count = volume().read(inode, offset, out);
   read_mapped(inode, offset, out.first(count));
   return static_cast<int64_t>(count);
@@ -155,7 +158,7 @@ int64_t DiskFile::read_at(std::span<char> out, uint64_t offset) {
 int64_t DiskFile::write_at(std::string_view bytes, uint64_t offset) try {
   if (bytes.empty()) return 0;
   if ((flags & O_APPEND) != 0) offset = status().st_size;
-  const size_t count = write_some(inode, offset, bytes, is_cache);
+  const size_t count = write_some(inode, offset, bytes);
   write_mapped(inode, offset, bytes.substr(0, count));
   return static_cast<int64_t>(count);
 } catch (const Failure& refusal) {

@@ -23,7 +23,6 @@ class DiskFile final : public File {
 
   const Held inode;
   int64_t position = 0;
-  bool is_cache = false;  // Python has made it for compiled code, so it is none of the program's books.
 };
 
 void resize_file(files::Inode file, uint64_t size);

@@ -9,6 +9,7 @@
 #include "kernel/services/files/copies.h"
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/release.h"
+#include "kernel/services/files/sought.h"
 #include "kernel/services/processes/process_memory.h"
 #include "kernel/services/unbooked.h"
 #include "kernel/sockets/socket.h"
@@ -115,7 +116,10 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   };
   if (inode == 0) {
     change([&] { open(make_own(place, S_IFREG | without_umask(mode))); });
-    file->is_cache = place.name.find(".pyc") != std::string::npos;  // It is written under a longer name.
+    // A new file in a folder that it lists may be an entry of a queue. Logs are opened at the start.
+    if (!is_compiled_code(place) &&
+        (sought.has(place) || (unbooked::is_listening() && sought.has(place.folder))))
+      sought.add(Inode{file->inode});
     unbooked::note_files_changed();
     return add_descriptor(std::move(file), flags);
   }
@@ -233,7 +237,9 @@ Target find_target(int folder, uint64_t path, int flags, int open_flags) {
   if (user_string(path) == kOwnProgram)
     return follows(path, flags) ? Target{.inode = locate_program(kOwnProgram).inode}
                                 : Target{std::make_shared<Link>()};
-  return target_at(locate_any(folder, path, follows(path, flags)), open_flags);
+  const Place place = locate_any(folder, path, follows(path, flags));
+  if (place.inode == 0) sought.add(place);
+  return target_at(place, open_flags);
 }
 
 mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~current_process().umask; }

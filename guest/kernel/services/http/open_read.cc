@@ -3,8 +3,12 @@
 #include <array>
 #include <utility>
 
+#include "kernel/clocks.h"
+
 namespace keel::kernel {
 namespace {
+
+constexpr int64_t kLate = 2 * kSecond / 5;
 
 struct ByNumber {
   using type = uint64_t;
@@ -15,6 +19,7 @@ struct Answered {
   size_t target = 0;
   uint64_t burst = 0;
   bool shows_poll = false;
+  bool was_quick = false;
 };
 
 boost::intrusive::set<OpenRead, boost::intrusive::key_of_value<ByNumber>, SizeNotKept> reads;
@@ -38,15 +43,20 @@ OpenRead::OpenRead(std::string_view target)
       first_burst_(present.carries_from) {
   const auto last = std::ranges::find_if(
       answered, [this](const Answered& one) { return one.burst == burst_ && one.target == target_; });
-  if (last != answered.end()) kind_ = std::exchange(*last, {}).shows_poll ? Kind::poll : Kind::renewal;
+  if (last != answered.end()) {
+    kind_ = last->shows_poll ? Kind::poll : Kind::renewal;
+    follows_quick_answer_ = std::exchange(*last, {}).was_quick;
+    if (follows_quick_answer_ && kind_ == Kind::renewal) gets_late_.set(began_ + kLate);
+  }
   reads.push_back(*this);
 }
 
 OpenRead::~OpenRead() {
   if (may_hold_) present.carries_from = std::min(present.carries_from, first_burst_);
   if (!answered_) return;
-  answered.at(answered_count++ % answered.size()) = {
-      target_, burst(), kind() == Kind::poll || (kind() == Kind::renewal && !may_hold_)};
+  const bool was_quick = now() - began_ < kLate;
+  const bool shows_poll = kind() == Kind::poll || (kind() == Kind::renewal && !may_hold_ && !was_quick);
+  answered.at(answered_count++ % answered.size()) = {target_, burst(), shows_poll, was_quick};
 }
 
 uint64_t OpenRead::burst() { return present.number; }
@@ -66,14 +76,15 @@ OpenRead::Kind OpenRead::kind() const {
   return kind_ == Kind::renewal && burst_ == burst() && present.has_payment ? Kind::step : kind_;
 }
 
-bool OpenRead::holds(const Outcome& outcome, bool is_unrecorded) const {
+bool OpenRead::holds(const Outcome& outcome, Record record) const {
   const bool follows = first_burst_ <= outcome.read_in && outcome.read_in <= burst_;
-  if (kind() == Kind::step) return follows || (outcome.asked_in == burst_ && is_unrecorded);
-  return kind() == Kind::renewal && follows && is_unrecorded;
+  if (kind() == Kind::step) return follows || (outcome.asked_in == burst_ && record == Record::none);
+  const bool may_be_loop = follows_quick_answer_ && (record != Record::answers || now() - began_ < kLate);
+  return kind() == Kind::renewal && follows && (record == Record::none || may_be_loop);
 }
 
-bool OpenRead::any_holds(Outcome& outcome, bool is_unrecorded) {
-  const auto holds_it = [&](OpenRead& read) { return read.holds(outcome, is_unrecorded); };
+bool OpenRead::any_holds(Outcome& outcome, Record record) {
+  const auto holds_it = [&](OpenRead& read) { return read.holds(outcome, record); };
   auto holder = reads.find(outcome.holder);
   if (holder == reads.end() || !holds_it(*holder))
     holder = std::find_if(reads.begin(), reads.end(), holds_it);

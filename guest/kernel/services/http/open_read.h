@@ -8,6 +8,9 @@
 // A long poll would so hold an outcome for ever. So a *renewal*, which only asks again for what was answered
 // in its burst, holds none that the program can have recorded. Once one has held nothing, the poll is shown
 // to be no transfer's, and its further renewals hold nothing.
+//
+// A loop of reads that are answered at once is work, and no wait. Time counts only for that, and only to hold
+// more.
 #pragma once
 
 #include <string_view>
@@ -24,6 +27,10 @@ class OpenRead : public boost::intrusive::set_base_hook<AutoUnlink> {
     uint64_t holder = 0;  // The read that last held it.
   };
 
+  // What shows that the program can have recorded an outcome: some sign, or that every request which can have
+  // asked for it has ended.
+  enum class Record : uint8_t { none, some, answers };
+
   explicit OpenRead(std::string_view target);
   OpenRead(const OpenRead&) = delete;
   OpenRead& operator=(const OpenRead&) = delete;
@@ -35,19 +42,22 @@ class OpenRead : public boost::intrusive::set_base_hook<AutoUnlink> {
   static uint64_t burst();
   static void note_payment();
   static void end_burst();
-  static bool any_holds(Outcome& outcome, bool is_unrecorded);
+  static bool any_holds(Outcome& outcome, Record record);
 
  private:
   enum class Kind : uint8_t { step, renewal, poll };
 
   Kind kind() const;
-  bool holds(const Outcome& outcome, bool is_unrecorded) const;
+  bool holds(const Outcome& outcome, Record record) const;
 
   const uint64_t number_;
   const size_t target_;
   const uint64_t first_burst_;  // Of the reads that led to it.
   const uint64_t burst_ = burst();
   Kind kind_ = Kind::step;
+  const int64_t began_ = now();
+  bool follows_quick_answer_ = false;
+  Timer gets_late_{[] {}};  // So that there is an idle moment then.
   bool answered_ = false;
   bool may_hold_ = true;  // False if its burst has left it nothing to hold.
 };

@@ -34,6 +34,8 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   std::string text;
   Stage stage = Stage::open;
   bool is_call = false;
+  bool had_request = false;  // As it was decided, one was open that can have asked for it.
+  bool is_retried = false;
   bool unattended = false;
   bool reader_went_on = false;
   int reader = 0;
@@ -208,8 +210,12 @@ void count_instead_of_listing(bool may_grow) {
 
 bool may_be_amid_transfer(Entry& entry) {
   const bool is_unbooked = unbooked::has(entry.shown.swap.serial);
-  return OpenRead::any_holds(entry.bursts, is_unbooked || entry.unrecorded_at == unbooked::file_changes()) ||
-         is_unbooked;
+  using enum OpenRead::Record;
+  const bool is_answered = entry.had_request && !unbooked::has_open_request(entry.latest_request);
+  const OpenRead::Record record = is_unbooked || entry.unrecorded_at == unbooked::file_changes() ? none
+                                  : is_answered                                                  ? answers
+                                                                                                 : some;
+  return OpenRead::any_holds(entry.bursts, record) || is_unbooked;
 }
 
 // By exiting with 0, a program answers for all that it has read.
@@ -325,7 +331,10 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
   drop_those_set_aside();
   const Name name{outlet, form.number};
   Entry* known = find(name);
-  if (known != nullptr) note_asked_again(*known);
+  if (known != nullptr) {
+    note_asked_again(*known);
+    known->is_retried = true;
+  }
   if (known != nullptr && known->stage <= Stage::unread) return;
   if (known != nullptr) {
     has_dropped_a_response = true;
@@ -333,6 +342,7 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
   }
   Entry& entry = add_entry(name, form.key, form.value, verdict, stream_number);
   if (verdict == SwapVerdict::open) return;
+  entry.is_retried = true;
   note_if_consumed([name](const Entry& other) { return other.name() == name; });
   if (!take_from_count(name)) has_dropped_a_response = true;
   table.last_serial = serials;
@@ -363,7 +373,9 @@ uint64_t add_call(Name name, std::string_view first_line, std::string_view body,
       return other.key == call.key && other.shown.swap.verdict == static_cast<uint32_t>(SwapVerdict::made);
     });
   for (auto& [its_name, other] : entries) {
-    if (other.closed_at != 0 && other.key == call.key && is_same_call(other, call)) note_asked_again(other);
+    if (other.closed_at == 0 || other.key != call.key || !is_same_call(other, call)) continue;
+    note_asked_again(other);
+    call.is_retried = true;
   }
   return serials;
 }
@@ -395,6 +407,7 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::open) return;
   entry->shown.swap.verdict = static_cast<uint32_t>(verdict);
+  entry->had_request = unbooked::has_open_request(entry->latest_request);
   if (verdict == SwapVerdict::made && !unbooked::add(entry->shown.swap.serial, entry->latest_request))
     entry->unrecorded_at = unbooked::file_changes();
   move_to(Stage::unread, *entry);
@@ -421,7 +434,7 @@ void note_closed_after(Name name, int64_t wait) {
   if (entry == nullptr || entry->stage != Stage::read) return;
   entry->closed_at = now();
   entry->wait = wait;
-  const int64_t time_in_doubt = habits.time_in_doubt(wait);
+  const int64_t time_in_doubt = entry->is_retried ? habits.time_to_retry() : habits.time_in_doubt(wait);
   // A program that is ending might not outlast the doubt, and would then keep its successor waiting.
   if (!has_dropped_a_response || time_in_doubt == 0 || has_taken_term()) return;
   entry->doubted_until = now() + time_in_doubt;

@@ -23,7 +23,11 @@ class RetryHabits {
 
   // For an outcome whose connection it has closed so long after the request.
   int64_t time_in_doubt(int64_t wait) const {
-    if (wait < least_patience_.value_or(0) / 2) return 0;
+    return wait < least_patience_.value_or(0) / 2 ? 0 : time_to_retry();
+  }
+
+  // A retry may be answered at once, so its wait shows nothing.
+  int64_t time_to_retry() const {
     return std::min(2 * longest_pause_.value_or(kLongestDoubt) + kShortestDoubt, kLongestDoubt);
   }
 
