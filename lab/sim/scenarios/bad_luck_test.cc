@@ -1,6 +1,6 @@
 // What a lossy link or a crawling disk does to a primary once in thousands of seeds, here done on purpose.
 #include "protocol/limits.h"
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/calling.h"
 
 namespace keel::sim {
 namespace {
@@ -151,6 +151,26 @@ TEST_F(BadLuck, ACrawlingDiskCatchesUpJustBeforeEachHandOver) {
 TEST_F(BadLuck, StallsThatAreFarApartMoveNothing) {
   stall_disk_thrice(3s);
   EXPECT_EQ(generation(), 1);
+}
+
+class UnluckyCaller : public Calling {};
+
+TEST_F(UnluckyCaller, ABackupsFirstAnswerNamesItsHttpOutletsToo) {
+  ASSERT_EQ(told(call({})), kPaid);
+  std::map<size_t, size_t> first_reach;
+  drop([&](const Packet& packet) {
+    const auto* answer = packet.as<HeartbeatAnswer>();
+    if (answer != nullptr && !answer->reachable_outlets.empty())
+      first_reach.try_emplace(packet.from, answer->reachable_outlets.size());
+    return false;
+  });
+  // All of its questions arrive together, as they do after a lost packet.
+  const auto stuck = hold(from(A) & a<Heartbeat>());
+  wait(600ms);
+  lift(stuck);
+  wait(1s);
+  const size_t all = 3;  // The bank, and the receiver's outlets with keys and without.
+  EXPECT_EQ(first_reach, (std::map<size_t, size_t>{{B.index, all}, {C.index, all}}));
 }
 
 class KeyedRequest : public Scenario {

@@ -101,7 +101,11 @@ void Heartbeats::check_siblings(const Replica& replica) {
   for (const Member& member : record->members) {
     if (member.host != record->holder) checked_at_[member.host] = context_.now();
   }
-  if (replica.granted_until() > context_.now()) store_doubted_at_ = context_.now();
+  if (replica.granted_until() <= context_.now()) return;
+  store_doubted_at_ = context_.now();
+  for (const std::string& outlet : http_outlets_[record->holder]) {
+    if (context_.ports.outlets.for_calls(outlet) != nullptr) ping(outlet, true);
+  }
 }
 
 // A holder that lets go cannot go on again without the lease store, so it must not rely on an old answer, nor
@@ -199,8 +203,9 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
   for (const std::string& outlet : heartbeat.check_outlet ? context_.ports.outlets.names() : OutletNames{}) {
     if (reaches(outlet)) answer.reachable_outlets.push_back(outlet);
   }
+  http_outlets_[from] = heartbeat.check_http_outlets;
   for (const std::string& outlet : heartbeat.check_http_outlets) {
-    if (context_.ports.outlets.for_calls(outlet) != nullptr && reaches(outlet))
+    if (heartbeat.check_outlet && context_.ports.outlets.for_calls(outlet) != nullptr && reaches(outlet))
       answer.reachable_outlets.push_back(outlet);
   }
   if (!heartbeat.check_hosts.empty()) {

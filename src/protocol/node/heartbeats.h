@@ -64,8 +64,9 @@ class Heartbeats {
   std::map<HostId, Time> checked_at_;   // When a holder last asked about each.
   std::map<HostId, Worst> worst_;       // The longest recent wait for each, while a holder was asking.
   std::map<HostId, Time> greeted_at_;
-  Time store_doubted_at_ = kLongAgo;      // When a holder last seemed about to need this host to claim.
-  Time store_writable_until_ = kLongAgo;  // By the latest test of the lease store.
+  std::map<HostId, OutletNames> http_outlets_;  // That each holder last named.
+  Time store_doubted_at_ = kLongAgo;            // When a holder last seemed about to need this host to claim.
+  Time store_writable_until_ = kLongAgo;        // By the latest test of the lease store.
   Time next_store_test_ = kLongAgo;
   std::map<HostId, Offset> offsets_;
   Lifetime life_;
