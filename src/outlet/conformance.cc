@@ -286,6 +286,13 @@ void open_fences_waiting_batch(Trial& trial) {
   require(accepted(trial.open(kNextHost)).last_applied == 1, "a batch was applied after it was fenced");
 }
 
+void own_token_changes_nothing(Trial& trial) {
+  accepted(trial.open(kFirst));
+  accepted(trial.send(kFirst, trial.chain(1, 2)));
+  require(accepted(trial.open(kFirst)).outcomes == all_swapped(1, 2), "it does not give the outcomes");
+  require(accepted(trial.send(kFirst, trial.chain(3, 1))) == all_swapped(3, 1), "the stream does not go on");
+}
+
 void open_is_atomic(Trial& trial) {
   for (int round = 0; round < 20; ++round) {
     Trial race = trial.another();
@@ -325,6 +332,7 @@ const std::pair<std::string_view, void (*)(Trial&)> kRules[] = {
     {"overlapping batches are decided in order", overlapping_batches_keep_order},
     {"a batch after a gap is refused", gap_is_refused},
     {"an open fences a batch that is waiting", open_fences_waiting_batch},
+    {"an open with the stream's own token changes nothing", own_token_changes_nothing},
     {"an open reports all that the old token will ever apply", open_is_atomic},
     {"of several streams that race for a key, one wins", streams_share_keys},
 };

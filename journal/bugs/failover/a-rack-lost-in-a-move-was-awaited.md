@@ -26,3 +26,10 @@ One read of the lease store and one tick, about 20 ms, before each change of mem
 ## Test
 `WentBack.TheTwoMembersThatStayDoNotWaitForARackThatIsLostInAMove` and `WentBack.NoMemberIsProposedWhileTheLeaseStoreIsDown`, in
 tools/sim/scenarios/recovery_test.cc. `UnawareMembers` still shows the wait where it is needed.
+
+## Why some wait must stay
+Let the members change from A, B, C to A, B, D. B and C are a majority of the old ones, A and D of the new, and the two pairs share no host.
+The lease store may be put back, so each pair must decide from its own disks whether it may go on alone, and promise 4 forbids any moment at which both may.
+Before the change B and C may, and after it A and D. No write is atomic across two hosts, so B and C must give up their right before A and D gain theirs.
+If A and D die in between, B and C wait. The order of the steps only chooses that moment.
+`Sickness.NotYetAVmOutlivesItsPrimaryAndAMemberThatIsJustJoining` kills them in it.

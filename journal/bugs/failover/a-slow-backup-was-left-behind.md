@@ -35,3 +35,20 @@ Even the backup's promise waits behind what its disk has already been given, the
 No rule closes it for every disk. Once the primary is dead, output needs a second disk. The slow backup must first write all that it lacks, and a spare the whole VM.
 The backup lacks nothing only if every commit waits for it, and then it silences the VM with no other fault. So for any backlog there is a speed that takes over 3 s.
 To copy to a spare during the takeover would help small VMs. That changes the members before the old ones have settled on a log, and was [built later](../../decisions/failover/relief-and-succession.md).
+
+## A second attempt
+Three things let a guest outrun such a backup: it starts with 24 MiB of slack, it goes free when the backup takes nothing for 1 s, and it is held for only 700 ms at a time.
+A scratch build tightened each. Clients paid in a loop for 30 s beside a disk of 512 KiB/s, and then the primary died. Simulated seconds of the slowest answer and of the failover, one run each:
+
+| Slack, free after, hold | 200 KiB a payment | The same, four clients | 480 KiB a payment |
+|---|---|---|---|
+| 24 MiB, 1 s, 0.7 s, as now | 0.7, 15 | 2.4, 59 | 0.7, 58 |
+| 24 MiB, 1 s, 1.4 s | 1.4, 6.7 | 3.6, 56 | 1.6, 58 |
+| 1 MiB, 2.5 s, 0.7 s | 0.7, 6.9 | 3.0, 7.0 | 0.7, 26 |
+| 1 MiB, 2.5 s, 1.4 s | 1.4, 0.4 | 4.0, 1.5 | 1.4, 5.2 |
+| 1 MiB, 2.5 s, 2.5 s | 2.2, 0.5 | 4.4, 1.7 | 2.5, 1.5 |
+
+The last two bring the scenario's failover in time. They were not kept: four clients then wait 4 s with no host dead, and make 51 payments where they made 2,281.
+
+No setting has both. Let a request write more than the slow disk takes in 6 s, and let the primary die just after the answer. Promise 1 needs all of that on the slow disk before the next output.
+So either that answer or the failover takes over 3 s. Only a spare helps, and `NotYetASlowBackupWithoutASpareIsNotLeftBehind` has none.

@@ -12,3 +12,14 @@ In each, the primary dies while a second replica is unfit, so only one sound cop
 
 **Tests.** `test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file` and `Sickness.BackupsAreInTouchBeforeTheyNeedEachOther`.
 The slow backup has since had [relief](../../decisions/failover/relief-and-succession.md), and [more](../../decisions/failover/the-tail-of-the-three-seconds.md#a-backup-that-has-just-slowed).
+
+## Why two waits must stay
+A is the primary and has fallen silent, B is the claimant, C the other backup and D a spare.
+
+**For one write of a slow disk** (`NotYetAFailoverDoesNotWaitForWhatASlowDiskHasBegunToWrite`). Suppose that B and D released a reply before C's disk had stored anything about the takeover.
+A was only cut off. Now B and D are cut off instead, C reboots, and the lease store is put back to before the claim, which is the one old copy that the promises allow.
+A, C and the store are then exactly as if B had died and C had rebooted. There A must go on with C, so it does here too, and B's reply is forgotten.
+So C must finish one write first, and that waits behind whatever its disk has been given. A smaller window would shorten that queue, but a disk can always slow further.
+
+**For a copy** (`NotYetAFailoverDoesNotWaitForACopy`). C is dead too, so B has the only whole replica. If output left before D was whole, and B's disk was then lost, no replica could rebuild the checkpoint behind that output.
+That is one lost disk, which promise 1 covers. The scenario has about 12 MiB to copy at 1 MiB/s.
