@@ -8,7 +8,6 @@ from contextlib import nullcontext
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_languages import SOURCES, output
 from test_owed_swaps import keys_at_bank, owed
 from test_restart import keel
@@ -117,11 +116,27 @@ def test_a_kill_loses_no_swap_of_a_program_that_waits_for_room(cluster, program,
     assert check_books(service) >= 1024
 
 
-@open_bug("k18-random-numbers-get-416")
 def test_random_numbers_go_on_working(cluster, program):
     service = Service(cluster, program, "--memory", 8)
     service.ask(path="/random/160000")
     assert service.swaps_issued() == 160000
+
+
+def test_no_random_number_makes_a_second_swap_after_a_move_or_in_a_copy(cluster, program, tmp_path):
+    """The holder has all but the first 16,384, and the latest few thousand."""
+    service = Service(cluster, program, "--memory", 8)
+    service.ask(path="/random/45000")
+    with ThreadPoolExecutor() as pool:
+        repeated = pool.submit(service.ask, path="/again/30000")
+        cluster.keel("vm", "move", service.name)
+        assert repeated.result().body == b"done"
+    assert service.swaps_issued() == 45000
+    cluster.keel("vm", "export", service.name, tmp_path / "export")
+    cluster.keel("vm", "delete", service.name, accept_loss=True)
+    service.name = "copy"
+    cluster.keel("vm", "import", service.name, tmp_path / "export")
+    cluster.keel("vm", "start", service.name)
+    assert service.ask(path="/again/30000").body == b"done"
 
 
 def test_swaps_go_on_although_the_program_has_used_up_the_memory(cluster, program):

@@ -16,6 +16,7 @@
 // /tardy/COUNT has next to no time left for its first.
 // /polled/COUNT is like /late, but its second try polls, and does not read.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
+// /again/COUNT repeats every tenth of those, and aborts unless that is refused as too old.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT and /draw/COUNT are like /greedy, but touch the memory inside a system call.
 // /remap/COUNT is refused a move that does not fit, and then copies by hand, as realloc does.
@@ -61,15 +62,17 @@ static int post_swaps(int first, int count, int value_size) {
   return outlet;
 }
 
-static void post_random(int waits) {
+// Gives the status, if it waits.
+static int post_random(int waits) {
   const struct sockaddr_in address = {AF_INET, htons(4), {htonl(INADDR_LOOPBACK)}};
   const int outlet = socket(AF_INET, SOCK_STREAM, 0);
   if (connect(outlet, (const struct sockaddr*)&address, sizeof address) != 0) abort();
   char form[64];
   const int size = snprintf(form, sizeof form, "number=%ld&key=k&value=v", random() << 31 | random());
   dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
-  if (waits && read(outlet, form, sizeof form) <= 0) abort();
+  if (waits && read(outlet, form, sizeof form - 1) <= 0) abort();
   close(outlet);
+  return waits ? (int)strtol(form + strlen("HTTP/1.1 "), NULL, 10) : 0;
 }
 
 // As a thread of a Java runtime that is exiting: its system call returns, but it never acts on that.
@@ -212,6 +215,12 @@ int main(void) {
     }
     if (strcmp(kind, "random") == 0) {
       for (int post = 0; post < count; ++post) post_random(post % 500 == 499);
+    } else if (strcmp(kind, "again") == 0) {
+      srandom(1);
+      for (int post = 0; post < count; post += 10) {
+        if (post_random(1) != 410) abort();
+        for (int skipped = 0; skipped < 18; ++skipped) random();
+      }
     } else if (strcmp(kind, "large") == 0) {
       for (int post = 0; post < count; post += 2) close(post_swaps(post, 2, 4000));
     } else if (strcmp(kind, "spent") == 0) {

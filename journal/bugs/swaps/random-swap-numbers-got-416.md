@@ -6,16 +6,17 @@ Found by the testers `journal` and `services`, both models. Case: `k18-random-nu
 
 **Cause.** At its limit the set of used numbers closed its narrowest gaps. A counter never comes back to those, and random numbers do.
 
-**Fix.** At that limit, a batch that falls into many gaps with many different steps is kept exactly, at about ten bytes a number. The console says so, long before any refusal.
-At 16,384 numbers for each MiB, every new one below the highest gets 416. Counters are treated as before.
+**Fix.** At that limit, a batch that falls into many gaps with many different steps is kept exactly. Counters are treated as before.
+
+The first fix kept such numbers in the guest's memory, which only made the limit nine times as high. From level 8 the kernel gives the first 35 million to the holder, which keeps them in a paged table.
+A Bloom filter in the kernel rules most new numbers out. For the rest, the program's write waits while the kernel asks the holder.
 
 To demand a counter from the first swap would have been complete, but the released manual says that any numbers work within the limit.
 
-**Cost.** Up to a sixth of the memory, only for such programs.
+**Cost.** Only for such programs: up to 2 GiB on each replica, and a sixteenth of the memory, up to 4 MiB. As the filter fills, more swaps take an extra checkpoint.
 
-**What is left.** There is still a limit, nine times as high or more. No fix can remove it. A number that has been used must never make a second swap, so to accept
-every unused one the kernel must know the used set exactly. There are C(2^63, n) such sets, so that takes at least 63 − log2(n) bits for each number: over 5 bytes at a million. A memory of
-any size is therefore full at under 200,000 numbers for each MiB, with nothing left for the program. The disk is the guest's and is bounded too, and the bank never learns the numbers.
-A filter that errs must err towards "used", which is the same 416. Past the limit Keel refuses, and does nothing; it has warned on the console since long before.
+**What is left.** There is still a limit, and no fix can remove it. A number that has been used must never make a second swap, so to accept
+every unused one Keel must know the used set exactly. There are C(2^63, n) such sets, so that takes at least 63 − log2(n) bits for each number, and any room fills.
+Past the limit Keel refuses, and does nothing. It warns on the console once the table is full.
 
-**Test.** `NumberSet.HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll`. `test_random_numbers_go_on_working` is expected to fail.
+**Tests.** `test_random_numbers_go_on_working`, `test_no_random_number_makes_a_second_swap_after_a_move_or_in_a_copy`, `UsedNumbersTest` and `NumberSet.HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll`.

@@ -58,6 +58,7 @@ enum Kind : uint32_t {
 
   // Outlets.
   kTie = 150,
+  kUsedNumbers = 468,
   kCall = 280,  // This and the next two: one for each, by id.
   kCallRequest = 281,
   kCallResponse = 282,

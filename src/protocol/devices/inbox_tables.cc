@@ -50,8 +50,9 @@ Bytes InboxTables::take_changes(CheckpointNumber number) {
 
 bool has_sound_tables(const DeviceState& state, ImageSizes sizes) {
   using enum Table::Name;
-  return std::ranges::all_of(std::array{names, replies, keys, call_keys, call_responses, awaited_replies},
-                             [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
+  return std::ranges::all_of(
+             std::array{names, replies, keys, call_keys, call_responses, awaited_replies, swap_numbers},
+             [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
          AwaitedPages::is_sound(state) && (!state.has_paged_clients() || PagedClients::would_fit(state));
 }
 

@@ -119,7 +119,15 @@ struct Filed {
   uint64_t ticket = 0;
 };
 // Those from `call_keys` on are of the eighth level.
-enum class TableName : uint8_t { names, replies, keys, call_keys, call_responses, awaited_replies };
+enum class TableName : uint8_t {
+  names,
+  replies,
+  keys,
+  call_keys,
+  call_responses,
+  awaited_replies,
+  swap_numbers
+};
 // Positions in a table's log.
 struct TableMarks {
   TableName table{};

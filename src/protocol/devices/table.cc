@@ -35,6 +35,7 @@ PageRange region_of(Table::Name name, ImageSizes sizes) {
   constexpr uint32_t kFar = ImageSizes::kFirstFarPage;
   constexpr uint32_t kCallKeys = Table::kBytesForCallKeys / kPageSize;
   constexpr uint32_t kCallResponses = Table::kBytesForCallResponses / kPageSize;
+  constexpr uint32_t kAwaited = Table::kBytesForAwaitedReplies / kPageSize;
   static_assert(kFar >= ImageSizes::kFirstKeyPage + limits::kKeyRoom / kPageSize);
   using enum Table::Name;
   if (name == names) return {Space::state, kFirst, kNames};
@@ -42,7 +43,9 @@ PageRange region_of(Table::Name name, ImageSizes sizes) {
   if (name == keys) return {Space::state, kFirst + kNames + kReplies, kOpenKeys + sizes.key_pages};
   if (name == call_keys) return {Space::state, kFar, kCallKeys};
   if (name == call_responses) return {Space::state, kFar + kCallKeys, kCallResponses};
-  return {Space::state, kFar + kCallKeys + kCallResponses, Table::kBytesForAwaitedReplies / kPageSize};
+  if (name == awaited_replies) return {Space::state, kFar + kCallKeys + kCallResponses, kAwaited};
+  return {Space::state, kFar + kCallKeys + kCallResponses + kAwaited,
+          Table::kBytesForSwapNumbers / kPageSize};
 }
 
 std::string note_key(Table::Name name) { return std::to_string(static_cast<int>(name)); }

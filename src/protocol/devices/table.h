@@ -47,7 +47,8 @@ class Table {
   static constexpr size_t kBytesForCallKeys = 2304 * MiB;
   static constexpr size_t kBytesForCallResponses = 1280 * MiB;
   static constexpr size_t kBytesForAwaitedReplies = 3072 * MiB;
-  static_assert(kBytesForCallKeys + kBytesForCallResponses + kBytesForAwaitedReplies ==
+  static constexpr size_t kBytesForSwapNumbers = 2048 * MiB;
+  static_assert(kBytesForCallKeys + kBytesForCallResponses + kBytesForAwaitedReplies + kBytesForSwapNumbers ==
                 ImageSizes::kFarPages * kPageSize);
 
   struct Entry {

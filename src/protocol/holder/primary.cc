@@ -12,6 +12,7 @@
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/devices/recovered_memory.h"
+#include "protocol/devices/used_numbers.h"
 #include "protocol/holder/loans.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
@@ -89,6 +90,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
                   [this] { return serves_http() && places().is_crowded(journal_.state().open.size()); }})),
       pacer_(context, local, group) {
   inbox_.tables().keys().grow_to(local.meta().sizes);
+  open_used_numbers();
   start_admission();
   activity_.begin(group.generation());
   recall_open_requests(activity_, journal_.state());
@@ -146,6 +148,7 @@ void Primary::count_leased_time() {
 void Primary::cut(Bytes changes, Haste haste) {
   ties::add(journal_, activity_.take_ties());
   calls_->record();
+  used_numbers_->record();
   std::string of_console = console_->take_changes();
   Bytes of_devices = inbox_.tables().take_changes(group_.log().last().number + 1);
   if (!of_console.empty()) of_devices = Bytes(std::move(of_console.append(of_devices.view())));

@@ -25,6 +25,7 @@ struct ConsoleText;
 class Loans;
 class Overtaking;
 struct Places;
+class UsedNumbers;
 namespace work {
 enum class Precedent : uint8_t;
 }
@@ -205,6 +206,7 @@ class Primary {
 
   // primary_tables.cc
   void move_clients_to_pages();
+  void open_used_numbers();
   void drive_tables();
   void read_tables();
 
@@ -258,6 +260,7 @@ class Primary {
   Streams streams_;
   std::unique_ptr<Calls> calls_;
   Lifetime questions_life_;  // Of those to calling VMs.
+  std::unique_ptr<UsedNumbers> used_numbers_;
   std::unique_ptr<Loans> loans_;
   std::unique_ptr<Overtaking> overtaking_;
   uint64_t used_at_rest_ = 0;  // As in Places.
@@ -297,7 +300,8 @@ class Primary {
   Duration own_time_at_files_{};
   bool finishing_ = false;
   bool asked_for_list_ = false;
-  uint64_t shown_debts_ = 0;  // Their edition.
+  bool began_at_eighth_level_ = false;  // Only then does its kernel send notes unasked.
+  uint64_t shown_debts_ = 0;            // Their edition.
   std::vector<SwapVerdict> shown_verdicts_;
   Secrets secrets_;
   Time lease_ = kLongAgo;

@@ -79,7 +79,7 @@ void Primary::tick_admission() {
     const Places now = places();
     used_at_rest_ = now.memory_bytes - std::min(now.memory_bytes, now.free_bytes);
   }
-  note_dead_outlets(tells);
+  note_dead_outlets(tells && began_at_eighth_level_);
   if (inbox_.has_waiting()) overtake();
   if (context_.leases.seal() && needs_guard() && !handing_over_ && serves_http() &&
       declared_concurrency(state) == 0 && !is_guarded(state))

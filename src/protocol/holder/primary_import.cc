@@ -3,6 +3,7 @@
 #include "protocol/devices/import.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/devices/recovered_memory.h"
+#include "protocol/devices/used_numbers.h"
 #include "protocol/holder/primary.h"
 #include "protocol/wire/reasons.h"
 
@@ -64,6 +65,7 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     for (DeviceEvent& event : events) journal_.record(std::move(event));
     tables_from_ = group_.log().last().number;
     inbox_.imported();
+    open_used_numbers();
     debts_.recall();
     calls_->resume_after_loss(true);
     if (lineage::is_drill(journal_.state())) journal_.record(call_hold::as_event(false));

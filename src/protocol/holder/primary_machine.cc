@@ -6,6 +6,7 @@
 #include "protocol/devices/console.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/runs.h"
+#include "protocol/devices/used_numbers.h"
 #include "protocol/holder/loans.h"
 #include "protocol/holder/primary.h"
 #include "protocol/limits.h"
@@ -128,6 +129,7 @@ void Primary::start_machine() {
   own_time_at_files_ = {};
   clock_ = {};
   finishing_ = asked_for_list_ = false;
+  began_at_eighth_level_ = context_.level() >= kEighthLevel;
   shown_debts_ = 0;
   secrets_ = Secrets(journal_.state());
   lease_ = kLongAgo;
@@ -146,6 +148,7 @@ void Primary::start_machine() {
     for (const uint64_t ticket : inbox_notes::ended_tickets(journal_.state())) machine_->abandon(ticket);
   }
   take_back_requests();
+  if (used_numbers_->is_in_use()) untaken_.emplace_back(as_input(kernel_notes::Order::ask_again));
   for (const GuestInput& input : untaken_) machine_->deliver(input);
 }
 
@@ -272,6 +275,7 @@ void Primary::record_epoch(Epoch& epoch) {
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
   for (GuestCall& call : epoch.calls) {
     overtaking_->note_call(call, journal_.state());
+    used_numbers_->hear(call);
     call.asks = context_.level() >= kEighthLevel && !vitals_.old_kernel;
     call.ticket == kernel_notes::kTicket ? loans_->note_held(call) : calls_->hear(std::move(call));
   }
@@ -302,6 +306,7 @@ void Primary::record_exit(GuestExit exit) {
   inbox_.abandon_open();
   std::erase_if(untaken_, [](const GuestInput& input) { return std::holds_alternative<CallAnswer>(input); });
   calls_->program_ended();
+  used_numbers_->forget_all();
   if (const auto current = releases().current; current && !current->run.empty())
     runs::note_end(journal_, current->run, exit);
   if (absent_caller::in(journal_.state())) journal_.record(absent_caller::as_event(false));

@@ -1,6 +1,7 @@
 // How a primary reads the pages of its inbox's tables, and when it first puts names and replies there.
 #include "protocol/calls/calls.h"
 #include "protocol/devices/inbox_tables.h"
+#include "protocol/devices/used_numbers.h"
 #include "protocol/holder/primary.h"
 
 namespace keel {
@@ -33,6 +34,11 @@ void Primary::move_clients_to_pages() {
   inbox_.tables().move_clients_to_pages();
 }
 
+void Primary::open_used_numbers() {
+  used_numbers_ = std::make_unique<UsedNumbers>(journal_, inbox_.tables().pages(),
+                                                [this] { return context_.ports.clock.random(); });
+}
+
 void Primary::drive_tables() {
   InboxTables& tables = inbox_.tables();
   PageCache& pages = tables.pages();
@@ -43,6 +49,9 @@ void Primary::drive_tables() {
   // A hand-over waits for the log to come to rest.
   if (!handing_over_) tables.keep_up();
   calls_->read_pages();
+  if (!handing_over_ && !journal_.state().import.open) {
+    for (CallAnswer& answer : used_numbers_->read_pages()) offer(std::move(answer));
+  }
   if (all_get_a_turn && !lobby_.empty()) lobby_.attempt_all();
   if (all_get_a_turn && !tables_reading_) pages.trim(local_.applied());
   read_tables();

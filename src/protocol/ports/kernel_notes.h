@@ -15,7 +15,9 @@ struct Note {
     // A write of a call waits for room at its outlet. That may be full of calls which wait for this very one,
     // by way of other VMs, and only the holder can see so (holder/loans.h).
     held_write,
-    repeated_swap,  // The program has asked again for one that is open.
+    repeated_swap,   // The program has asked again for one that is open.
+    used_number,     // For devices/used_numbers.h. The detail counts the program's earlier ones.
+    is_number_used,  // The detail names the question.
   };
 
   Kind kind{};
@@ -30,11 +32,15 @@ inline Note note_in(const GuestCall& call) {
   return note;
 }
 
-// A CallAnswer has one of these as its `offset`, and any note's number in `replaces`.
+// A CallAnswer has one of these as its `offset`, and the number of any write or question in `replaces`.
 enum class Order : uint8_t {
   list,        // Asks for a note of each held write.
   lend_spare,  // The write may use a third more than the outlet's share.
   lend_any,    // It is held no longer. Beyond twice the share, it gets 503.
+  number_is_new,
+  number_is_used,
+  number_is_unknown,
+  ask_again,  // Questions may have been lost.
 };
 
 inline constexpr size_t kMostCalls = 2 * limits::kOpenSwaps;  // That are open at all outlets, with loans.

@@ -154,7 +154,6 @@ struct VmStatus {
   std::optional<BackupStatus> backup;  // Nothing unless it is chosen for backups.
   bool worth_backing_up = false;       // It is known to be neither a drill nor half imported.
   std::optional<std::vector<PendingOutput>> pending;  // A holder of 0.5.0 does not say.
-  std::vector<std::string> callees;  // The VMs whose answers its program awaits. Nor does it say this.
 };
 
 // How much a replica's log is worth in a takeover.

@@ -38,18 +38,14 @@ HeldWrite::HeldWrite(unsigned outlet, std::function<void()> on_loan)
   all_held.push_back(*this);
 }
 
-bool HeldWrite::obey(const keel_event& event) {
-  vm::AnswerHeader header;
-  std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
-  if (header.ticket != kernel_notes::kTicket) return false;
-  const auto order = static_cast<Order>(header.offset);
+void HeldWrite::obey(Order order, uint64_t number) {
   for (HeldWrite& write : all_held) {
-    if (order != Order::list && write.number_ == header.replaces) write.lend(order);
+    if ((order == Order::lend_spare || order == Order::lend_any) && write.number_ == number)
+      write.lend(order);
     if (order != Order::list || write.loan_ == Order::lend_any) continue;
     tell_holder(write.outlet_, {kernel_notes::Note::Kind::held_write, write.number_,
                                 latest_open_ticket(write.accepted_before_)});
   }
-  return true;
 }
 
 void HeldWrite::lend(Order loan) {

@@ -12,7 +12,7 @@ class HeldWrite : public boost::intrusive::list_base_hook<AutoUnlink> {
  public:
   HeldWrite(unsigned outlet, std::function<void()> on_loan);
 
-  static bool obey(const keel_event& event);  // False if it is no order of the holder's.
+  static void obey(kernel_notes::Order order, uint64_t number);
   void lend(kernel_notes::Order loan);
   std::optional<kernel_notes::Order> loan() const { return loan_; }
 

@@ -70,6 +70,7 @@ bool NumberSet::batch_is_scattered() const {
 }
 
 void NumberSet::keep_scattered(uint64_t number) {
+  if (keeps_elsewhere(number)) return;
   std::vector<uint64_t>& leaf = std::prev(leaves_.upper_bound(number))->second;
   if (std::ranges::binary_search(leaf, number)) return;  // A try that found no memory got this far.
   if (leaf.size() == leaf.capacity()) leaf.reserve(leaf.size() + kLeafGrowth);

@@ -33,6 +33,8 @@ class NumberSet {
 
   // Gives numbers that counters have yet to reach.
   std::function<std::vector<uint64_t>()> expected = [] { return std::vector<uint64_t>(); };
+  // Is offered each scattered number first. If it takes one, this set does not have that.
+  std::function<bool(uint64_t)> keeps_elsewhere = [](uint64_t) { return false; };
 
  private:
   // Orders numbers by their remainders first. The lanes are so far apart that no run spans two.

@@ -416,7 +416,13 @@ void open_outlet() {
 
 void on_outcome(const keel_event& event) {
   if (event.type == vm::kAnswerEvent) {
-    if (HeldWrite::obey(event)) return;
+    vm::AnswerHeader header;
+    std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
+    if (header.ticket == kernel_notes::kTicket) {
+      const auto order = static_cast<kernel_notes::Order>(header.offset);
+      for (auto& [place, book] : books) book.obey(order, header.replaces);
+      return HeldWrite::obey(order, header.replaces);
+    }
     for (auto& [path, desk] : desks) desk.on_answer(event);
   } else if (const auto book = books.find(SwapId::unpack(event.number).outlet); book != books.end()) {
     book->second.on_outcome(event);

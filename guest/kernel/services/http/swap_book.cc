@@ -18,6 +18,7 @@ constexpr size_t kLeastVerdicts = 8192;
 // Parts of the VM's memory. A counter with no gaps uses next to none of the second.
 constexpr size_t kVerdictShare = 64;
 constexpr size_t kNumberShare = 32;
+constexpr size_t kFilterShare = 16;
 
 // A lookup or a merge passes over all of them, which the limit keeps short.
 size_t bytes_for(size_t share) { return std::min<size_t>(keel_memory_size() / share, 4 * MiB); }
@@ -71,9 +72,11 @@ bool has_spare_memory() { return call_runner(vm::KernelCall::can_back, kSpareMem
 SwapBook::SwapBook(unsigned outlet)
     : outlet_(outlet),
       most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
-      old_numbers_(bytes_for(kNumberShare), most_scattered()) {
+      old_numbers_(bytes_for(kNumberShare), most_scattered()),
+      paged_numbers_(outlet, bytes_for(kFilterShare)) {
   forward(SYS_getrandom, &seed_, sizeof seed_);
   old_numbers_.expected = [outlet] { return numbers_ahead(outlet); };
+  old_numbers_.keeps_elsewhere = [this](uint64_t number) { return paged_numbers_.add(number); };
 }
 
 size_t SwapBook::Outcome::cost() const {
@@ -93,10 +96,14 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
   // Forked workers inherit one counter, and exec starts it again. So two programs may mean two payments by
   // the same number and fields.
   const uint64_t hash = form.hash(seed_ + current_process().program_serial);
-  const bool is_new = !undecided_.contains(form.number) && find_outcome(form.number) == nullptr &&
-                      old_numbers_.has(form.number) == NumberSet::Has::no;
-  if (is_new) return send(form, hash);
-  SwapPointer swap = ask_again(form, hash);
+  std::optional is_old = NumberSet::Has::no;
+  if (!undecided_.contains(form.number) && find_outcome(form.number) == nullptr) {
+    is_old = old_numbers_.has(form.number);
+    if (is_old == NumberSet::Has::no) is_old = paged_numbers_.has(form.number);
+    if (!is_old) return nullptr;
+    if (is_old == NumberSet::Has::no) return send(form, hash);
+  }
+  SwapPointer swap = ask_again(form, hash, *is_old);
   if (swap->response.empty() && holder_takes_notes())
     tell_holder(outlet_, {kernel_notes::Note::Kind::repeated_swap});
   // A caller that asks again has not had the outcome, whatever it has read.
@@ -105,7 +112,7 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
   return swap;
 }
 
-SwapPointer SwapBook::ask_again(const SwapForm& form, uint64_t hash) const {
+SwapPointer SwapBook::ask_again(const SwapForm& form, uint64_t hash, NumberSet::Has is_old) const {
   if (const auto known = undecided_.find(form.number); known != undecided_.end())
     return known->second->hash == hash ? known->second : answered(taken_text());
   if (const Outcome* known = find_outcome(form.number)) {
@@ -125,7 +132,7 @@ SwapPointer SwapBook::ask_again(const SwapForm& form, uint64_t hash) const {
     swap->made = verdict->made != 0;
     return swap;
   }
-  if (old_numbers_.has(form.number) == NumberSet::Has::yes)
+  if (is_old == NumberSet::Has::yes)
     return answered(response_text(http::status::gone, "this number is too old to remember\n"));
   return answered(
       response_text(http::status::range_not_satisfiable,
@@ -149,6 +156,7 @@ SwapPointer SwapBook::send(const SwapForm& form, uint64_t hash) {
     owed::withdraw({outlet_, number});
     return sent == -EAGAIN ? nullptr : answered(too_large_text());
   }
+  paged_numbers_.note_used(number);
   swap->stream_number = SwapId::unpack(sent).number;
   owed::note_made({outlet_, number}, swap->stream_number);
   entry.key() = sent;
@@ -161,6 +169,10 @@ SwapPointer SwapBook::send(const SwapForm& form, uint64_t hash) {
 // writer that is woken may have given up, so all are woken when no later outcome is sure to come.
 void SwapBook::wake_writers(bool all) {
   while (room.release_one() && all) continue;
+}
+
+void SwapBook::obey(kernel_notes::Order order, uint64_t number) {
+  if (paged_numbers_.obey(order, number)) wake_writers(true);
 }
 
 void SwapBook::on_outcome(const keel_event& event) {

@@ -11,7 +11,7 @@
 #include <memory>
 
 #include "kernel/services/http/messages.h"
-#include "kernel/services/http/number_set.h"
+#include "kernel/services/http/paged_numbers.h"
 #include "kernel/waiting.h"
 
 namespace keel::kernel {
@@ -39,10 +39,11 @@ class SwapBook {
   explicit SwapBook(unsigned outlet);
 
   unsigned outlet() const { return outlet_; }
-  // Makes the swap if its number is new. Null if too many are open, or a restart holds new ones back: wait
-  // for `room`.
+  // Makes the swap if its number is new. Null if too many are open, a restart holds new ones back, or the
+  // holder must first be asked about the number: wait for `room`.
   SwapPointer ask(const SwapForm& form);
   void on_outcome(const keel_event& event);
+  void obey(kernel_notes::Order order, uint64_t number);
 
   WaitQueue room;  // A watch leaves it as it is woken.
 
@@ -66,7 +67,7 @@ class SwapBook {
   };
 
   const Outcome* find_outcome(uint64_t number) const;
-  SwapPointer ask_again(const SwapForm& form, uint64_t hash) const;
+  SwapPointer ask_again(const SwapForm& form, uint64_t hash, NumberSet::Has is_old) const;
   SwapPointer send(const SwapForm& form, uint64_t hash);
   void wake_writers(bool all);
   void forget_oldest(bool may_grow);
@@ -79,7 +80,8 @@ class SwapBook {
   size_t decided_bytes_ = 0;
   std::deque<Verdict> verdicts_;  // Of the latest to leave `decided_`, the oldest first.
   size_t most_verdicts_;
-  NumberSet old_numbers_;  // Of all that have left it.
+  NumberSet old_numbers_;  // Of all that have left it, but for the next.
+  PagedNumbers paged_numbers_;
 };
 
 }  // namespace keel::kernel
