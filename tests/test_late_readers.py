@@ -5,7 +5,8 @@ from urllib.parse import urlencode
 
 import pytest
 
-from https_receiver import reconfigure, response
+from harness import wait_for
+from https_receiver import Gate, reconfigure, response
 from test_files import console
 from test_http_outlets import c, receiver  # noqa: F401
 from test_languages import GO, SOURCES, output
@@ -35,6 +36,24 @@ def test_responses_to_large_calls_may_be_read_late(c, receiver, clerk):  # noqa:
     state = len(receiver.arrivals["/v1/files"]), seen(c, service.name)
     keel(c, "vm", "delete", service.name, "--accept-loss")
     assert reply and reply.body.endswith(b"%d" % (24 * MB)), state
+
+
+def test_uploads_that_wait_at_a_silent_outlet_hold_up_none_at_another(c, receiver, clerk):  # noqa: F811
+    service, gate = Service(c, clerk, "--memory", 256, "--outlet", "plain", "--outlet", "keyed"), Gate()
+    receiver.scripts["/v1/archive"] = [gate] * 90
+    with ThreadPoolExecutor() as pool:
+        uploads = pool.submit(reply_to, c, service.name, "uploads/1", timeout=120,
+                              path=f"/batch?n=90&size={MB}&path=/plain/archive")
+        try:
+            wait_for(lambda: len(receiver.arrivals["/v1/archive"]) >= 4, "the outlet to fill")
+            for number in range(1, 31):  # Meanwhile the other uploads take all that the kernel allows them.
+                reply = reply_to(c, service.name, f"pay/{number}", timeout=20,
+                                 path="/batch?n=1&size=50000&path=/keyed/batch")
+                assert reply and reply.status == 200
+        finally:
+            gate.open()
+        assert uploads.result().status == 200
+    assert len(receiver.arrivals["/v1/archive"]) == 90
 
 
 def test_a_call_back_passes_bodies_that_are_read_after_it(c, clerk):  # noqa: F811

@@ -33,10 +33,10 @@ std::map<std::string, SwapBook*> books_by_path;
 std::map<std::string, CallDesk> desks;  // By path.
 
 // Requests' bodies are collected here, and wait here for room at their outlets. While they take too much
-// memory only one grows, and the program keeps the rest of the others.
+// memory only one for each outlet grows, and the program keeps the rest of the others.
 class Client;
 UnreadBytes large_bodies;
-Client* favoured = nullptr;
+std::array<Client*, limits::kOutlets + 1> all_favoured{};  // The last is for bodies that are no calls.
 
 size_t most_body_bytes() { return desks.empty() ? kMostFormBytes : limits::kCallBody; }
 
@@ -192,9 +192,11 @@ class Client final : public SocketServer {
   bool pauses() {
     if (body_taken_ <= kParsedAtOnce || held_back_) return false;
     body_charge_ = large_bodies.add(body_taken_);
+    if (large_bodies.has_room_for(0)) return false;
+    const auto desk = desk_for(path_of(reader_.message().target));
+    body_outlet_ = desk != desks.end() ? desk->second.outlet() : limits::kOutlets;
     if (body_may_grow()) return false;
-    if (const auto desk = desk_for(path_of(reader_.message().target)); desk != desks.end())
-      note_held(desk->second);
+    if (desk != desks.end()) note_held(desk->second);
     paused_.emplace();
     reaction_.soon();
     return true;
@@ -212,7 +214,7 @@ class Client final : public SocketServer {
   }
 
   // Without the memory for one more body, the write that has the favour must go first.
-  bool claims_favour() const {
+  bool claims_favour(Client* favoured) const {
     if (loan() != kernel_notes::Order::lend_any || favoured->loan() == loan()) return false;
     if (call_runner(vm::KernelCall::can_back, 3 * limits::kCallBody) != 0) return true;
     if (favoured->held_write_) favoured->held_write_->lend(kernel_notes::Order::lend_any);
@@ -221,8 +223,9 @@ class Client final : public SocketServer {
 
   // One thread may write several bodies by turns, so the favour passes on when all have blocked.
   bool body_may_grow() {
+    Client*& favoured = all_favoured[body_outlet_];
     if (favoured == this || large_bodies.has_room_for(0)) return true;
-    if (favoured == nullptr || (!favoured->held_back_ && !has_ready_thread()) || claims_favour())
+    if (favoured == nullptr || (!favoured->held_back_ && !has_ready_thread()) || claims_favour(favoured))
       favoured = this;
     return favoured == this;
   }
@@ -232,7 +235,7 @@ class Client final : public SocketServer {
     body_taken_ = 0;
     body_charge_.reset();
     held_write_.reset();
-    if (favoured == this) favoured = nullptr;
+    if (all_favoured[body_outlet_] == this) all_favoured[body_outlet_] = nullptr;
   }
 
   // Before the rest is left unread. A client that is told to try again needs no more than that.
@@ -359,10 +362,11 @@ class Client final : public SocketServer {
   HttpReader<true> reader_{most_body_bytes()};
   std::string body_;  // Of the request that it is reading.
   size_t body_taken_ = 0;
-  bool closing_ = false;  // It takes no more requests.
-  bool closed_ = false;   // And it has sent its last.
-  bool full_ = false;     // The program may have found no room to write, and has yet to be woken.
-  Watch room_;            // In a book's queue while a form waits for that.
+  size_t body_outlet_ = 0;  // Once it has had to ask for the favour.
+  bool closing_ = false;    // It takes no more requests.
+  bool closed_ = false;     // And it has sent its last.
+  bool full_ = false;       // The program may have found no room to write, and has yet to be woken.
+  Watch room_;              // In a book's queue while a form waits for that.
   std::optional<owed::HeldBack> held_back_;  // Until that form has been written.
   std::optional<owed::HeldBack> paused_;     // Until its body may grow.
   std::optional<HeldWrite> held_write_;      // From either of those, if it is a call.
