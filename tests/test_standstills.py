@@ -78,3 +78,18 @@ def test_only_the_monotonic_clock_leaves_one_out(steady_cluster, tmp_path, ways)
     assert {way: int(monotonic) >= 6000 for way, monotonic, _ in ends} == {
         way: "-" not in way for way in ways}
     assert all(int(boot) - int(monotonic) >= 6990 for _, monotonic, boot in ends)
+
+
+def test_a_failover_leaves_out_none_of_the_sleep_before_it(cluster, tmp_path):
+    output("cc", "-O2", "-static", "-pthread", "-o", tmp_path / "alarms", SOURCES / "alarms.c")
+    cluster.keel("vm", "create", "vm", "--program", tmp_path / "alarms", "--up-after", 0, "--", "sleep")
+    primary = cluster.wait_for_vm("vm", lambda vm: vm["protected"])["primary"]
+    wait_for(lambda: "begun" in console(cluster, "vm"), "the sleep")
+    time.sleep(4)
+    killed = time.monotonic()
+    cluster.dev("kill", primary)
+    cluster.wait_for_vm("vm", lambda vm: vm["primary"] != primary and vm["state"] == "running")
+    outage = time.monotonic() - killed
+    wait_for(lambda: "ended" in console(cluster, "vm"), "its end")
+    monotonic, boot = map(int, console(cluster, "vm").split()[-2:])
+    assert (boot - monotonic) / 1000 < outage

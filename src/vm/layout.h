@@ -252,6 +252,7 @@ struct GuestState {
   int64_t left_out_ns = 0;                  // By the monotonic clock. CLOCK_BOOTTIME counts this too.
   uint64_t sleep_counts_standstills = 0;    // The sleep that is under way is not on the monotonic clock.
   uint64_t has_untold_standstill = 0;       // Since the kernel last heard of one.
+  int64_t next_cut_by = 0;                  // On the guest's clock, unless it stands still.
 
   bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
 };

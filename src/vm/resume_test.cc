@@ -361,6 +361,23 @@ TEST_P(Resume, AThreadsTurnMayHaveEndedBeforeTheHostBooted) {
   EXPECT_EQ(vm->exit, GuestExit{});
 }
 
+TEST_P(Resume, ThreadsTakeTurnsAgainAfterYearsThatTheirClockLeavesOut) {
+  start({.guest = "native", .arguments = {"two-spin"}});
+  StatePage page;
+  const auto has_turn_after = [&](int64_t time) {
+    std::memcpy(page.bytes(), vm->memory.read(0).data(), kPageSize);
+    const KernelState& kernel = page.state.kernel;
+    return kernel.turn != 0 && kernel.limits.deadline != kNever && kernel.limits.deadline > time;
+  };
+  ASSERT_TRUE(vm->run_until([&] { return has_turn_after(0); }));
+  vm->crash();
+  page.state.wall_ns -= Duration(24h * 3650).count();
+  vm->memory.apply({{.sum = page_sum(page.bytes())}, {page.bytes(), kPageSize}});
+  vm->resume();
+  ASSERT_TRUE(vm->run_until([&, last = page.state.kernel.limits.deadline] { return has_turn_after(last); }));
+  EXPECT_GT(page.state.left_out_ns, Duration(24h * 3649).count());
+}
+
 TEST_P(Resume, SleepLastsItsTimeAcrossResumes) {
   const int64_t before = ask("clock", CLOCK_MONOTONIC);
   const uint64_t ticket = tell("sleep", 300);

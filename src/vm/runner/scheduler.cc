@@ -151,6 +151,8 @@ void Scheduler::wait(const int64_t& deadline, uint32_t inputs) {
     const Time due = std::min(cut_due_, output_due());
     const bool cut_wanted = full || now >= due || link.wants_list() || (parked && output_ != Output::none);
     if (cut_wanted && link.may_cut(pace)) {
+      guest_.state.next_cut_by =
+          (parked ? std::min(deadline, kNever / 2) : guest_.clock(now)) + kLongestQuietEpoch.count();
       cut(now);
       continue;
     }
@@ -263,6 +265,7 @@ void Scheduler::end() {
 }
 
 void Scheduler::cut_last() {
+  guest_.state.next_cut_by = 0;
   guest_.cut(true);
   _exit(0);
 }
