@@ -4,11 +4,11 @@
 #include "protocol/devices/notes.h"
 #include "protocol/devices/releases.h"
 #include "protocol/program/environment.h"
-#include "vm/services.h"
 
 namespace keel {
 namespace {
 
+constexpr const char* kReleaseVariable = "KEEL_RELEASE";
 constexpr size_t kMostArchives = 64;  // Any further ones are among the others.
 
 struct Note {
@@ -35,7 +35,7 @@ UnnamedRestarts unnamed_restarts_in(const DeviceState& state) {
         std::ranges::count(found.archives, program.sha256, &UnnamedRestarts::Archive::sha256) > 0)
       continue;
     found.archives.push_back(
-        {program.sha256, variable_in(program.environment, vm::kReleaseVariable).value_or("")});
+        {program.sha256, variable_in(program.environment, kReleaseVariable).value_or("")});
   }
   // A restart that failed, or changed nothing, has made no release.
   found.has_others = state.restarts.size() > by_restarts || kept.last_number > by_restarts + 1;
