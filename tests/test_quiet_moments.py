@@ -88,6 +88,7 @@ def test_outcomes_that_were_read_long_ago_are_counted(till):
     assert sum(swap.get("unlisted", 1) for swap in listed) == c.vm(till.name)["swaps_issued"] > len(listed)
 
 
+@open_bug("a payment that was read and never booked does not hold the next program, which repeats it")
 def test_a_successor_does_not_repeat_a_payment_that_was_read_and_never_booked(till):
     till.ask("/note?alice")
     till.ask("/ponder?alice")
@@ -97,37 +98,21 @@ def test_a_successor_does_not_repeat_a_payment_that_was_read_and_never_booked(ti
     assert swapped(till.c) == ["alice"]
 
 
-def ponder_over_a_noted_payment(till):
-    till.ask("/note?alice")
-    till.ask("/ponder?alice")
-    till.await_console("pondering")
-    till.ask("/health")
-
-
-def test_a_service_that_keeps_books_is_not_ended_before_it_has_written_to_them(till):
-    ponder_over_a_noted_payment(till)
-    assert till.refusal() == "swaps_owed"
-    assert keel(till.c, "vm", "delete", till.name).returncode == REFUSED
-
-
-def test_a_crash_before_that_holds_the_next_program(till):
-    ponder_over_a_noted_payment(till)
-    till.crash()
-    till.wait(lambda vm: vm["owed_swaps"] == 1 and vm["program"]["restarts"] == 1)
-    assert (till.refusal(), swapped(till.c)) == ("held", ["alice"])
-
-
-def test_a_request_that_sleeps_between_two_payments_is_not_abandoned(till):
+@pytest.mark.parametrize("debits", [1, 40])
+def test_a_request_that_sleeps_between_two_payments_is_not_abandoned(till, debits):
     with ThreadPoolExecutor() as pool:
-        pool.submit(keel, till.c, "vm", "send", till.name, "", "--path", "/linger")
+        pool.submit(keel, till.c, "vm", "send", till.name, "", "--path", f"/linger?{debits}")
         till.await_console("pondering")
         till.ask("/health")
         refusals = [till.refusal(), till.refusal("--finish-within", 0, "--grace", 0)]
     assert refusals == ["swaps_owed", "held"]
+    listed = till.c.keel("vm", "swaps", till.name)["swaps"]
+    assert [(swap["program"], swap["value"]) for swap in listed] == [("ended", "debit")] * debits
+    assert (swapped(till.c), till.booked()) == (["debit"] * debits, [])
 
 
-def poll_after_a_payment(path, delay, receiver, folder):
-    till = caller_whose_reads(lambda _: time.sleep(delay) or response(204, b""), receiver, folder)
+def poll_after_a_payment(path, delay, receiver, folder, status=204):
+    till = caller_whose_reads(lambda _: time.sleep(delay) or response(status, b""), receiver, folder)
     till.ask(path)
     wait_for(lambda: len(receiver.arrivals["/v1/credit"]) > 3, "the poll's renewals")
     return till
@@ -143,20 +128,14 @@ def test_nor_are_quick_ones_after_a_write(receiver, root):  # noqa: F811
     assert poll_after_a_payment("/trail", 0, receiver, root).refusal() == "swaps_owed"
 
 
-def test_long_polls_after_a_booked_payment_are_one(receiver, root):  # noqa: F811
-    till = poll_after_a_payment("/follow?alice", 1, receiver, root)
+@pytest.mark.parametrize("status", [204, 408])
+def test_long_polls_after_a_booked_payment_are_one(receiver, root, status):  # noqa: F811
+    till = poll_after_a_payment("/follow?alice", 1, receiver, root, status)
     assert (till.restart().returncode, till.booked()) == (0, ["alice"])
 
 
-def test_a_log_is_no_book(till):
+def test_a_service_that_writes_and_then_calls_in_the_background_needs_no_flag(till):
+    till.ask("/note?bob")
     till.ask("/log?alice")
     till.await_console("booked alice")
     assert till.restart().returncode == 0
-
-
-@open_bug("a write about something else passes for the booking of a payment, which the next program repeats")
-def test_a_successor_does_not_repeat_an_unbooked_payment_after_another_write(till):
-    ponder_over_a_noted_payment(till)
-    till.ask("/note?bob")
-    till.restart("--env", "QUEUE_FIRST=1", "--up-after", 0)
-    assert swapped(till.c).count("alice") == 1

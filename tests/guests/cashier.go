@@ -10,7 +10,7 @@
 //	/dawdle    pays, and pays again and answers an hour later
 //	/log       logs it in /log, answers, pays, and books it only on the console
 //	/trail     as /watch, but it logs the debit
-//	/linger    makes a debit, and an hour later a credit, books both and answers
+//	/linger    makes so many debits, and an hour later a credit, books both and answers
 //	/watch     answers, makes a debit, and keeps sending its outlet a GET, as if for the moment to credit
 //	/follow    answers, pays, and keeps sending its outlet a GET, as if for more work
 //	/convert   answers, and makes a debit, sends its outlet a GET, makes a credit and books both
@@ -31,6 +31,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -129,8 +130,10 @@ func main() {
 			go func() { send(name); fmt.Println("booked", name) }()
 		},
 		"/trail": func(string) { go func() { send("debit"); add("/log", "debit"); watch() }() },
-		"/linger": func(string) {
-			send("debit")
+		"/linger": func(debits string) {
+			for left, _ := strconv.Atoi(debits); left > 0; left-- {
+				send("debit")
+			}
 			fmt.Println("pondering")
 			time.Sleep(time.Hour)
 			send("credit")

@@ -1,15 +1,13 @@
-// The payments whose outcomes the program has provably recorded nowhere but in its memory.
+// The payments whose outcomes a request may be waiting to record.
 //
 // A program that sleeps may be done with an outcome, or may have yet to book it or to make the next leg. Two
 // things show that it can have recorded it: a change of its files, and its answer to a request that it had
-// before it paid. Until one of those, the outcome is *unbooked* if there is reason to expect one:
-// - such a request is still open, or
-// - the program *keeps books*: since it began to listen, it has written to a file that it also reads.
+// before it paid. If such a request is open, the outcome is *unbooked* until one of those.
 //
 // Nothing here allocates, and no time counts.
 #pragma once
 
-#include <cstdint>
+#include "kernel/waiting.h"
 
 namespace keel::kernel::unbooked {
 
@@ -19,16 +17,16 @@ uint64_t latest_request();
 // `oldest_open` is that of the others, or 0.
 void note_request_ended(uint64_t request, bool answered, uint64_t oldest_open);
 
-void note_listening();
-bool is_listening();
 void note_files_changed();
-void note_data_written();
 uint64_t file_changes();  // From 1.
 
-// For a payment that was made. `latest_request` is as of the moment when the program asked for it. False if
-// there is no sign to expect.
-bool add(uint64_t serial, uint64_t latest_request);
-bool has(uint64_t serial);
-bool has_open_request(uint64_t up_to);
+// It is made as the program asks for the payment, and is linked while that is unbooked.
+struct Payment : boost::intrusive::list_base_hook<AutoUnlink> {
+  uint64_t last_request = latest_request();  // This one, or an earlier one, may have asked for it.
+
+  bool has_open_request() const;
+};
+
+void add(Payment& payment);
 
 }  // namespace keel::kernel::unbooked

@@ -8,7 +8,6 @@
 #include "kernel/services/files/locks.h"
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/shared_mappings.h"
-#include "kernel/services/files/sought.h"
 #include "kernel/services/processes/process_memory.h"
 #include "kernel/services/unbooked.h"
 
@@ -18,9 +17,8 @@ namespace {
 // A transaction's blocks wait in the kernel's memory, so a long write is several.
 constexpr size_t kMostAtOnce = 256 * KiB;
 
-// False if the file has no name, so that the change ends with the program.
 template <class Steps>
-bool change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps) {
+void change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps) {
   bool has_name = false;
   change_file(file, first, end, [&] {
     steps();
@@ -28,7 +26,6 @@ bool change_content(files::Inode file, uint64_t first, uint64_t end, Steps steps
     has_name = volume().status(file).st_nlink > 0;
   });
   if (has_name) unbooked::note_files_changed();
-  return has_name;
 }
 
 // As in Linux, a disk that is nearly full takes as much as fits. So does memory.
@@ -38,9 +35,7 @@ size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
        bytes = bytes.substr(0, std::max(bytes.size() / 2, in_first_block))) {
     try {
       check_memory_for_mapped(file, offset, bytes.size());
-      const bool lasts =
-          change_content(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
-      if (lasts && sought.has(file)) unbooked::note_data_written();
+      change_content(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
       return bytes.size();
     } catch (const Failure& refusal) {
       if ((refusal.error != ENOSPC && refusal.error != ENOMEM) || bytes.size() <= in_first_block) throw;
@@ -59,7 +54,6 @@ int64_t sys_getdents64(int descriptor, uint64_t address, unsigned size) {
   if (!volume().is_folder(folder.inode)) return -ENOTDIR;
   if (folder.status().st_nlink == 0) return -ENOENT;
   const std::span<char> out = writable(address, size);
-  sought.add(files::Inode{folder.inode});
   size_t used = 0;
   bool full = false;
   volume().list(folder.inode, folder.position, [&](const files::Entry& entry) {
@@ -148,7 +142,6 @@ int64_t DiskFile::write(std::string_view bytes) {
 
 int64_t DiskFile::read_at(std::span<char> out, uint64_t offset) {
   if (volume().is_folder(inode)) return -EISDIR;
-  sought.add(files::Inode{inode});
   const size_t count = volume().read(inode, offset, out);
   read_mapped(inode, offset, out.first(count));
   return static_cast<int64_t>(count);

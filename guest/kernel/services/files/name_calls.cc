@@ -3,7 +3,6 @@
 
 #include "kernel/services/files/paths.h"
 #include "kernel/services/files/permissions.h"
-#include "kernel/services/files/sought.h"
 #include "kernel/services/unbooked.h"
 
 namespace keel::kernel {
@@ -68,8 +67,6 @@ int64_t sys_renameat2(int from_folder, uint64_t from_path, int to_folder, uint64
   to.inode != 0 ? check_removal(to) : check_new_name(to);
   if (from.folder != to.folder && volume().is_folder(from.inode))
     check_access(from.inode, W_OK);  // For `..`.
-  if (!is_compiled_code(to) && (sought.has(to) || sought.has(to.inode) || sought.has(to.folder)))
-    unbooked::note_data_written();
   return changed([&] { volume().rename(from, to); });
 }
 

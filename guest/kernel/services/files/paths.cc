@@ -9,7 +9,6 @@
 #include "kernel/services/files/copies.h"
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/release.h"
-#include "kernel/services/files/sought.h"
 #include "kernel/services/processes/process_memory.h"
 #include "kernel/services/unbooked.h"
 #include "kernel/sockets/socket.h"
@@ -110,16 +109,12 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   if (target.special) return (flags & O_DIRECTORY) != 0 ? -ENOTDIR : add_descriptor(target.special, flags);
   if (target.is_missing() && (flags & O_CREAT) == 0) return -ENOENT;
   const Inode inode = target.inode;
-  std::shared_ptr<DiskFile> file;
+  FilePointer file;
   const auto open = [&](Inode opened) {
     file = std::make_shared<DiskFile>(opened, flags & ~kOnlyForOpening);
   };
   if (inode == 0) {
     change([&] { open(make_own(place, S_IFREG | without_umask(mode))); });
-    // A new file in a folder that it lists may be an entry of a queue. Logs are opened at the start.
-    if (!is_compiled_code(place) &&
-        (sought.has(place) || (unbooked::is_listening() && sought.has(place.folder))))
-      sought.add(Inode{file->inode});
     unbooked::note_files_changed();
     return add_descriptor(std::move(file), flags);
   }
@@ -237,9 +232,7 @@ Target find_target(int folder, uint64_t path, int flags, int open_flags) {
   if (user_string(path) == kOwnProgram)
     return follows(path, flags) ? Target{.inode = locate_program(kOwnProgram).inode}
                                 : Target{std::make_shared<Link>()};
-  const Place place = locate_any(folder, path, follows(path, flags));
-  if (place.inode == 0) sought.add(place);
-  return target_at(place, open_flags);
+  return target_at(locate_any(folder, path, follows(path, flags)), open_flags);
 }
 
 mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~current_process().umask; }

@@ -236,7 +236,6 @@ void start_http() {
     if (!serving && find_listener(port)) {
       call_runner(KernelCall::serving);
       serving = started = true;
-      unbooked::note_listening();
     }
     if (started) look();
   });

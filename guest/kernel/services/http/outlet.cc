@@ -73,7 +73,10 @@ struct Answer {
 
   bool is_ready() const { return swap->large ? swap->large->has_part() : !swap->response.empty(); }
 
+  // A timeout is how some long polls end.
   bool is_error() const {
+    if (swap->response.starts_with("HTTP/1.1 408") || swap->response.starts_with("HTTP/1.1 504"))
+      return false;
     return swap->response.starts_with("HTTP/1.1 4") || swap->response.starts_with("HTTP/1.1 5");
   }
 
@@ -142,6 +145,8 @@ class Client final : public SocketServer {
       last_read_asked_at_ = unread_.front().asked_at;
       if (last_read_) owed::note_read(*last_read_);
     }
+    if (!unread_.empty() && unread_.front().gives && bytes_read_ >= unread_.front().status_end)
+      owed::note_status_read(*unread_.front().gives);
   }
 
   // False once the connection has no more use.

@@ -34,13 +34,14 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   std::string text;
   Stage stage = Stage::open;
   bool is_call = false;
-  bool had_request = false;  // As it was decided, one was open that can have asked for it.
+  bool status_is_read = false;
+  bool had_request = false;  // Then one was open that can have asked for it.
   bool is_retried = false;
   bool unattended = false;
   bool reader_went_on = false;
   int reader = 0;
   uint64_t readers_process = 0;  // Its serial.
-  uint64_t latest_request = unbooked::latest_request();
+  unbooked::Payment payment;
   uint64_t unrecorded_at = 0;  // It is so while unbooked::file_changes gives this.
   OpenRead::Outcome bursts;
   int64_t doubted_until = 0;
@@ -209,9 +210,9 @@ void count_instead_of_listing(bool may_grow) {
 }
 
 bool may_be_amid_transfer(Entry& entry) {
-  const bool is_unbooked = unbooked::has(entry.shown.swap.serial);
+  const bool is_unbooked = entry.payment.is_linked();
   using enum OpenRead::Record;
-  const bool is_answered = entry.had_request && !unbooked::has_open_request(entry.latest_request);
+  const bool is_answered = entry.had_request && !entry.payment.has_open_request();
   const OpenRead::Record record = is_unbooked || entry.unrecorded_at == unbooked::file_changes() ? none
                                   : is_answered                                                  ? answers
                                                                                                  : some;
@@ -267,7 +268,7 @@ bool equals_one_that_was_read(const Entry& call) {
 void note_asked_again(Entry& entry) {
   if (entry.closed_at == 0) return;
   const int64_t pause = now() - std::exchange(entry.closed_at, 0);
-  const bool was_only_unbooked = entry.stage == Stage::read && unbooked::has(entry.shown.swap.serial);
+  const bool was_only_unbooked = entry.stage == Stage::read && entry.payment.is_linked();
   was_only_unbooked ? habits.note_surprise(entry.wait, pause) : habits.note_retry_after(pause);
 }
 
@@ -407,14 +408,21 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::open) return;
   entry->shown.swap.verdict = static_cast<uint32_t>(verdict);
-  entry->had_request = unbooked::has_open_request(entry->latest_request);
-  if (verdict == SwapVerdict::made && !unbooked::add(entry->shown.swap.serial, entry->latest_request))
-    entry->unrecorded_at = unbooked::file_changes();
   move_to(Stage::unread, *entry);
   count_instead_of_listing(may_grow);
 }
 
+void note_status_read(Name name) {
+  Entry* entry = find(name);
+  if (entry == nullptr || entry->stage != Stage::unread || std::exchange(entry->status_is_read, true)) return;
+  entry->had_request = entry->payment.has_open_request();
+  if (entry->shown.swap.verdict != static_cast<uint32_t>(SwapVerdict::made)) return;
+  if (entry->had_request) return unbooked::add(entry->payment);
+  entry->unrecorded_at = unbooked::file_changes();
+}
+
 void note_read(Name name) {
+  note_status_read(name);
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::unread) return;
   entry->bursts.read_in = OpenRead::burst();

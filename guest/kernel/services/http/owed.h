@@ -56,7 +56,8 @@ struct HeldBack {
 };
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);
-void note_read(Name name);  // By the current thread.
+void note_status_read(Name name);  // From then on the program can record it.
+void note_read(Name name);         // By the current thread.
 // A library may read a response as its timeout falls, report the timeout, and close the connection. Nothing
 // tells that from any other close. But once a program has asked again for an outcome that it had read, those
 // that it reads and closes on near a timeout are *doubted*: they stay owed for a while, in case it comes back
