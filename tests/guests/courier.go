@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -50,8 +51,8 @@ func carry(w http.ResponseWriter, r *http.Request) {
 	next := os.Getenv("KEEL_OUTLET_URL") + r.URL.Path
 	if r.URL.Query().Has("pass") {
 		next += "?lock"
-	} else if r.URL.RawQuery != "" && !r.URL.Query().Has("lock") {
-		next += "?" + r.URL.RawQuery
+	} else if rest := strings.TrimPrefix(r.URL.RawQuery, "lock"); rest != "" {
+		next += "?" + rest
 	}
 	response := must(http.Post(next, "text/plain", bytes.NewReader(body)))
 	defer response.Body.Close()

@@ -25,3 +25,4 @@ While an outlet to a VM is half full and other VMs call in, it makes ten more ch
 so a refusal could fail ordinary work. Loans of room need level 8, and a program that 0.6.0 has started.
 
 **Tests.** `tests/test_call_cycles.py`, `PlacesTest`, `WaitGraphTest`, the simulator's `CallCycle` and `CallCycleStorm`, and every 19th of its seeds.
+The first test of `tests/test_open_waits.py` shows what is left, and is expected to fail.

@@ -17,3 +17,4 @@ To refuse new swaps at a dead outlet would free their requests. But it would fai
 apart, and one that it has accepted cannot be taken back, so any room can go to the dead bank. Requests for it also still count towards the inbox's limit of 2,048.
 
 **Tests.** `test_a_dead_outlet_does_not_take_all_the_places` and `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds`.
+The second test of `tests/test_open_waits.py` shows what is left, and is expected to fail.
