@@ -165,8 +165,10 @@ Result<Release> Primary::choose_release(const RestartRequest& request) {
               : work::Precedent::none) {
     case work::Precedent::none:
     case work::Precedent::unknown:  // `keel apply` has judged whether it is a job.
+    case work::Precedent::suspected:
       break;
     case work::Precedent::current:
+    case work::Precedent::unfinished:
       same = &*all.current;
       next.finished = has_finished(*same, state.exit);
       break;
