@@ -7,6 +7,7 @@
 #include <charconv>
 #include <span>
 
+#include "net/certificate_sharing.h"
 #include "net/openssl.h"
 #include "protocol/limits.h"
 
@@ -85,6 +86,7 @@ Result<Identity> parse_holder(std::string_view text) {
 
 Result<Identity> read_identity(const X509* certificate) {
   if (!certificate) return fail(Errc::forbidden, "there is no certificate");
+  const Owned<const X509, note_certificate_read> reading(certificate);
   const std::string_view name = subject_field(certificate, NID_commonName);
   if (!limits::valid_name(name)) {
     return fail(Errc::forbidden, "the certificate's name (CN) must be {}", limits::kNameRule);
