@@ -70,10 +70,10 @@ class Import {
     const Result<Journal> journal = Journal::load(end_.state);
     if (!journal) return pass_on(journal);
     const uint64_t format = folder_.memory_format();
-    if (!request_.drill && !needs_seventh_level(journal->state()) && !vm::is_paged(format)) return {};
-    const auto needed = format == vm::kForkedImageFormat || needs_eighth_level(journal->state())
-                            ? kEighthLevel
-                            : kSeventhLevel;
+    const bool is_of_eighth = format == vm::kForkedImageFormat || needs_eighth_level(journal->state());
+    if (!is_of_eighth && !request_.drill && !needs_seventh_level(journal->state()) && !vm::is_paged(format))
+      return {};
+    const auto needed = is_of_eighth ? kEighthLevel : kSeventhLevel;
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");

@@ -6,6 +6,7 @@
 #include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
+#include "protocol/wire/version.h"
 
 namespace keel {
 namespace {
@@ -13,6 +14,20 @@ namespace {
 bool is_of_seventh_level(uint32_t kind) {
   return kind == extension::kRun || kind == extension::kDebt || kind == extension::kForgotten ||
          kind == extension::kCallHold || kind == extension::kDrill || kind == extension::kConsolePages;
+}
+
+// Requests, calls, jobs and restarts each leave records whose form or meaning depends on the level. Many are
+// in pages, which no import can search, so any such use counts.
+bool depends_on_level(const DeviceState& state) {
+  const auto has = [&](uint32_t kind) {
+    const auto first = state.extensions.lower_bound({kind, ""});
+    return first != state.extensions.end() && first->first.first == kind;
+  };
+  return !state.tables.empty() || !state.open.empty() || state.has_paged_clients() ||
+         state.replies.clients().size() > 0 || !state.restarts.empty() ||
+         std::ranges::any_of(
+             std::array{extension::kCall, extension::kRun, extension::kRestart, extension::kUnnamedRestarts},
+             has);
 }
 
 }  // namespace
@@ -79,12 +94,19 @@ bool needs_seventh_level(const DeviceState& state) {
 }
 
 bool needs_eighth_level(const DeviceEvent& event) {
+  if (std::holds_alternative<device::NeedsLevel>(event)) return true;
   const auto* marks = std::get_if<device::TableMarks>(&event);
   return marks != nullptr && marks->table >= device::TableName::call_keys;
 }
 
 bool needs_eighth_level(const DeviceState& state) {
-  return std::ranges::any_of(state.tables, [](const auto& each) { return needs_eighth_level(each.second); });
+  return state.needed_level >= kEighthLevel ||
+         std::ranges::any_of(state.tables, [](const auto& each) { return needs_eighth_level(each.second); });
+}
+
+void note_eighth_level(Journal& journal) {
+  if (journal.state().needed_level < kEighthLevel && depends_on_level(journal.state()))
+    journal.record(device::NeedsLevel{kEighthLevel});
 }
 
 bool has_far_pages(std::string_view changes) {

@@ -23,10 +23,12 @@ Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end, ImageSize
 // A holder of 0.4.0 would ignore it, and so could run a job or a request again, or a held program.
 bool needs_seventh_level(const DeviceEvent& event);
 bool needs_seventh_level(const DeviceState& state);
-// A host of 0.5.0 has no place for some of its pages.
+// A host of 0.5.0 would misread it, or has no place for some of its pages.
 bool needs_eighth_level(const DeviceEvent& event);
 bool needs_eighth_level(const DeviceState& state);
 bool has_far_pages(std::string_view changes);
+// Before each checkpoint at the eighth level.
+void note_eighth_level(Journal& journal);
 
 // Changes that make the state image of a VM that awaits its first part.
 Bytes awaiting_import();

@@ -70,6 +70,7 @@ void DeviceState::apply(DeviceEvent event) {
                    restarts.push_back(std::move(restarted));
                    if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
                  },
+                 [&](device::NeedsLevel& now) { needed_level = now.level; },
                  [](device::SnapshotEnd&) {},
                  [&](device::Import& now) { import = now; },
                  [&](device::Held& now) { origin = std::move(now.origin); },
@@ -118,6 +119,7 @@ void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) 
   emit(import);
   emit(device::Held{origin});
   for (const auto& [name, value] : extensions) emit(device::Extension{name.first, name.second, value});
+  if (needed_level != 0) emit(device::NeedsLevel{needed_level});
   emit(device::SnapshotEnd{});
 }
 

@@ -141,6 +141,12 @@ struct TableEnd {  // For the usual checkpoint, which moves no other mark.
   uint64_t end = 0;
 };
 
+// The VM may hold what hosts below this level would misread. They cannot read this event either, so not even
+// their own commands import or restore it.
+struct NeedsLevel {
+  uint32_t level = 0;
+};
+
 struct SnapshotEnd {};
 
 }  // namespace device
@@ -153,7 +159,7 @@ using DeviceEvent =
                  device::SnapshotEnd, device::Import, device::Inherited, device::Claimed, ClientTable::Owners,
                  ClientTable::Retired, Program, device::Starting, device::Restarted, device::Held,
                  device::Extension, device::OnOutlet, device::Salvaged, device::Filed, device::TableMarks,
-                 device::TableEnd>;
+                 device::TableEnd, device::NeedsLevel>;
 
 struct StreamState {
   void apply(device::Issued event) { swaps.push_back(std::move(event.request)); }
@@ -201,6 +207,7 @@ struct DeviceState {
   std::optional<GuestExit> exit;
   std::string halted;
   Extensions extensions;
+  uint32_t needed_level = 0;
 };
 
 // Gives the events to record, given the state as it is.

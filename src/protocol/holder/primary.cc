@@ -149,6 +149,7 @@ void Primary::cut(Bytes changes, Haste haste) {
   ties::add(journal_, activity_.take_ties());
   calls_->record();
   used_numbers_->record();
+  if (context_.level() >= kEighthLevel) note_eighth_level(journal_);
   std::string of_console = console_->take_changes();
   Bytes of_devices = inbox_.tables().take_changes(group_.log().last().number + 1);
   if (!of_console.empty()) of_devices = Bytes(std::move(of_console.append(of_devices.view())));

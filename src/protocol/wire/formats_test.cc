@@ -16,7 +16,9 @@ using protobuf::Schema;
 using Lines = std::map<std::string, std::string>;  // Hexadecimal bytes, by the name of what they encode.
 
 template <class T>
-concept HasFields = std::is_class_v<T> && !kIsA<T, std::variant> && requires { Schema<T>::kNumbers; };
+concept HasFields = std::is_class_v<T> && !kIsA<T, std::variant> && requires {
+  Schema<T>::kNumbers;
+};
 
 std::string hex(const std::string& bytes) { return boost::algorithm::hex_lower(bytes); }
 
@@ -144,6 +146,7 @@ std::map<std::string, DeviceEvent> sample_events() {
       {"Filed", Filed{.ticket = 1}},
       {"TableMarks", TableMarks{.table = TableName::keys, .begin = 1, .indexed = 2, .end = 3, .buckets = 4}},
       {"TableEnd", TableEnd{.table = TableName::replies, .end = 3}},
+      {"NeedsLevel", NeedsLevel{.level = 8}},
   };
 }
 
