@@ -6,6 +6,7 @@ import json
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_gateway import Web, certify, client_of, program, refusal, trusting  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
 
@@ -53,6 +54,15 @@ def test_a_token_that_a_proxy_signs_anew_names_the_same_caller(web):
     expose(web, "--credential-header", "!X-User-Token")
     wait_for(lambda: statuses("X-User-Token", *tries) == [200, 200, 422, 422], "the setting to count")
     assert statuses("X-User-Token", "opaque", "another") == [200, 200]
+
+
+@open_bug("a repeat whose only credential is new in each try looks like a stranger's request")
+@pytest.mark.parametrize("tokens", [(token("alice", 1), token("alice", 22)), ("opaque", "renewed")],
+                         ids=["jwt", "opaque"])
+def test_a_true_repeat_with_a_new_token_gets_the_first_response(web, tokens):
+    tag = str(next(web.cluster.numbers))
+    first, repeat = (web.ask(f"/?tag={tag}", None, key(tag, Authorization=f"Bearer {one}")) for one in tokens)
+    assert (repeat.status, repeat.body) == (200, first.body)
 
 
 def test_a_true_repeat_outlasts_a_change_of_the_credential_headers(web):

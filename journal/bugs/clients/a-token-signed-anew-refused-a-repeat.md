@@ -14,6 +14,9 @@ The first version also bound the claims in a proxy's header that was no credenti
 
 **What cannot be fixed by default.** Keel has no key with which to check a signature. So where the token is the only credential, a true repeat and a forgery with
 the same claims look alike, and so do a new opaque token and another caller's. To answer would give a response away without the program's own check, so Keel refuses.
+To see that no rule can do better, take a first request with token A, and a second that differs only in having token B. One service has issued B to the same caller, and another has not.
+Keel sees the same bytes for both, and must answer for one and refuse for the other. Only the program knows which it is, and to ask it is to run the request again.
 For the same reason a repeat gets 422 after `--no-client-ca`, if its first try showed a certificate: nothing then tells its caller from anyone else.
 
 **Tests.** `test_a_token_that_a_proxy_signs_anew_names_the_same_caller` and `test_a_key_belongs_to_a_certificates_holder_through_a_renewal`.
+`test_a_true_repeat_with_a_new_token_gets_the_first_response` is expected to fail.

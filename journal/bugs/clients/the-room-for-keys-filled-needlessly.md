@@ -19,5 +19,9 @@ rejected, since most services have one large and rightful caller. So was droppin
 Keel sees the same bytes from it as from that many rightful callers, whose requests the program has answered with a status that may have had an effect. Each of those
 is promised its key for a day, and the room is finite. Only the operator can break the tie, with `--client-ca` or `--no-effect 401,403,404`.
 
+So no rule can help. Suppose that one admits a rightful caller's first request, whatever came before. The stranger sends just such requests, so it admits all of those, and any room fills.
+What remains is to forget a key early, which can repeat a payment, or to refuse. To keep keys without their responses only raises the number of requests that it takes.
+A reserve for callers that have been seen before goes to a stranger who uses each name twice.
+
 **Tests.** `test_reads_take_no_room_for_keys`, `test_a_strangers_posts_leave_room_for_others_keys`, `SharedKeys.*` and
-`Keys.ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast`.
+`Keys.ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast`. `test_a_stranger_with_many_names_leaves_room_for_others_keys` is expected to fail.
