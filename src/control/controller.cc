@@ -16,6 +16,8 @@ constexpr Duration kPeriodForAVm = 250us;
 constexpr int kIdlePeriods = 4;
 constexpr Duration kIsolation = 10s;
 constexpr size_t kMaxOrders = 8192;
+constexpr size_t kVmsCountedInAStep = 4;
+constexpr size_t kStepsToSendARecord = 4;
 
 struct Repairs {
   bool cut = false;     // A VM's backups hear a holder that the controller does not, so another host might.
@@ -77,6 +79,7 @@ Controller::Controller(const ControlConfig& config, Node& node, Ports ports, Fle
       heard_most_hosts_(ports.clock.now()) {}
 
 void Controller::tick() {
+  if (round_) return take_turn();
   const Duration period = !for_next_round_.empty() ? busy_period_ / kIdlePeriods
                           : busy_                  ? busy_period_
                                                    : busy_period_ * kIdlePeriods;
@@ -152,7 +155,9 @@ void Controller::list_and_finish(const FleetView& fleet) {
   const bool silent = std::ranges::any_of(fleet->hosts, [](auto& host) { return !host.second.report; });
   list_if(may_rebalance, kPinKeyPrefix, [this, fleet, silent](const std::vector<Entry>& pins) {
     list_if(silent, kLifeKeyPrefix, [this, fleet, pins](const std::vector<Entry>& lives) {
-      finish_round(fleet, read_pins(*fleet, pins), lost_hosts(lives));
+      round_ = std::make_unique<Round>(
+          Round{fleet, read_pins(*fleet, pins), lost_hosts(lives), ports_.clock.now()});
+      take_turn();
     });
   });
 }
@@ -171,28 +176,75 @@ void Controller::give_up_round(const Error& error) {
   refuse(in_round_, error);
 }
 
-void Controller::finish_round(const FleetView& fleet, const Pins& pins, const std::set<HostId>& lost) {
-  const Time now = ports_.clock.now();
-  Placer& placer = desk_.refresh(fleet, now);
-  const Plan plan = planner_.plan(*fleet, placer, now, lost);
-  for (const auto& [host, vm] : plan.announcements) ports_.network.send(host, Announce{*vm});
-  carry_out(plan.changes);
-  carry_out(plan.spares);
-  set_filling(plan.returned, true);
-  look_for_old_records(*fleet);
-  sweeper_.look(*fleet, now);
-  count_unexplained(*fleet, now);
-  vms_with_hosts_down_ = count_with_hosts_down(*fleet);
-  busy_ = plan.busy;
-
-  const std::set<VmId> strays = settled_strays(*fleet, now);
-  if (plan.changes.empty() && plan.calm_for >= config_.rebalance_after) {
-    const Rebalancing rebalancing = rebalance(*fleet, pins, placer, strays);
-    carry_out(rebalancing.changes);
-    set_filling(rebalancing.filled, false);
-    busy_ = busy_ || !rebalancing.changes.empty();
+void Controller::take_turn() {
+  for (Turn turn; finish_stage(*round_, turn);) {
+    if (round_->stage == Round::Stage::concluding) return conclude(*std::exchange(round_, nullptr));
+    round_->stage = static_cast<Round::Stage>(static_cast<int>(round_->stage) + 1);
   }
+}
 
+bool Controller::finish_stage(Round& round, Turn& turn) {
+  const size_t one_pass = round.fleet->vms.size() / kVmsCountedInAStep;
+  switch (round.stage) {
+    case Round::Stage::counting:
+      if (!turn.take(one_pass)) return false;
+      round.placer = &desk_.refresh(round.fleet, round.now);
+      planner_.begin(*round.fleet, *round.placer, round.now, round.lost);
+      return true;
+    case Round::Stage::planning: {
+      std::optional<Plan> plan = planner_.go_on(turn);
+      if (plan) round.plan = std::move(*plan);
+      return plan.has_value();
+    }
+    case Round::Stage::acting:
+      return act(round, turn);
+    case Round::Stage::checking:
+      if (!turn.take(one_pass)) return false;
+      check(round);
+      return true;
+    case Round::Stage::rebalancing: {
+      const std::optional<Rebalancing> found =
+          round.rebalancer ? round.rebalancer->go_on(turn) : Rebalancing{};
+      if (!found) return false;
+      for (const GoalChange& change : found->changes) carry_out(change);
+      set_filling(found->filled, false);
+      busy_ = round.plan.busy || !found->changes.empty();
+      return true;
+    }
+    case Round::Stage::concluding:
+      return turn.take(one_pass);
+  }
+  return false;
+}
+
+// If holders are late with their reports, as when a new controller has yet to connect to them, the plan
+// announces nearly every record.
+bool Controller::act(Round& round, Turn& turn) {
+  const Plan& plan = round.plan;
+  const auto announce = [this](const auto& to) { ports_.network.send(to.first, Announce{*to.second}); };
+  if (!turn.go_through(plan.announcements, round.announced, kStepsToSendARecord, announce) ||
+      !turn.go_through(plan.changes, round.changed, kStepsToSendARecord,
+                       std::bind_front(&Controller::carry_out, this)))
+    return false;
+  for (const GoalChange& change : plan.spares) carry_out(change);
+  set_filling(plan.returned, true);
+  return true;
+}
+
+void Controller::check(Round& round) {
+  const Fleet& fleet = *round.fleet;
+  look_for_old_records(fleet);
+  sweeper_.look(fleet, round.now);
+  count_unexplained(fleet, round.now);
+  vms_with_hosts_down_ = count_with_hosts_down(fleet);
+  const std::set<VmId> strays = settled_strays(fleet, round.now);
+  if (round.plan.changes.empty() && round.plan.calm_for >= config_.rebalance_after)
+    round.rebalancer.emplace(fleet, round.pins, *round.placer, strays);
+}
+
+void Controller::conclude(const Round& round) {
+  const FleetView& fleet = round.fleet;
+  const Time now = round.now;
   const size_t heard = std::ranges::count_if(fleet->hosts, [](auto& host) { return !!host.second.report; });
   const bool hears_most = 2 * heard >= fleet->hosts.size();
   const Repairs repairs = repairs_of(*fleet);
@@ -252,20 +304,18 @@ void Controller::look_for_old_records(const Fleet& fleet) {
 }
 
 // A change that fails is simply planned again, if it is still wanted.
-void Controller::carry_out(const std::vector<GoalChange>& changes) {
-  writing_ += changes.size();
-  for (const GoalChange& change : changes) {
-    node_.change_goal(change.vm->name, if_unchanged(change),
-                      lifetime_.guard([this, why = change.why](const Result<VmRecord>& vm) {
-                        --writing_;
-                        if (!vm || why.empty()) return;
-                        ports_.observer.event({.kind = EventKind::goal_changed,
-                                               .vm = vm->name,
-                                               .vm_id = vm->id,
-                                               .generation = vm->generation,
-                                               .detail = why});
-                      }));
-  }
+void Controller::carry_out(const GoalChange& change) {
+  ++writing_;
+  node_.change_goal(change.vm->name, if_unchanged(change),
+                    lifetime_.guard([this, why = change.why](const Result<VmRecord>& vm) {
+                      --writing_;
+                      if (!vm || why.empty()) return;
+                      ports_.observer.event({.kind = EventKind::goal_changed,
+                                             .vm = vm->name,
+                                             .vm_id = vm->id,
+                                             .generation = vm->generation,
+                                             .detail = why});
+                    }));
 }
 
 void Controller::set_filling(const std::vector<HostId>& hosts, bool filling) {

@@ -8,6 +8,7 @@
 namespace keel {
 
 // Exists while this host is the controller. It works in rounds: read the fleet, plan, change goals.
+// A round takes as many turns as it needs, since the same thread renews this host's leases.
 // Everything that it starts is in the lease store, and the VMs' holders finish it without the controller.
 class Controller {
  public:
@@ -32,17 +33,37 @@ class Controller {
     Callback<Placement> done;
   };
 
+  // What is left to do once the fleet has been read.
+  struct Round {
+    enum class Stage : uint8_t { counting, planning, acting, checking, rebalancing, concluding };
+
+    FleetView fleet;
+    Pins pins;
+    std::set<HostId> lost;
+    Time now;
+    Stage stage = Stage::counting;
+    Placer* placer = nullptr;  // The desk's.
+    Plan plan;
+    size_t announced = 0;
+    size_t changed = 0;
+    std::optional<Rebalancer> rebalancer;
+  };
+
   void check_hosts();
   void start_round();
   void ask_through_backups(const FleetView& fleet);
   void list_and_finish(const FleetView& fleet);
   void list_if(bool needed, std::string_view prefix, std::function<void(const std::vector<Entry>&)> use);
   void give_up_round(const Error& error);
-  void finish_round(const FleetView& fleet, const Pins& pins, const std::set<HostId>& lost);
+  void take_turn();
+  bool finish_stage(Round& round, Turn& turn);
+  bool act(Round& round, Turn& turn);
+  void check(Round& round);
+  void conclude(const Round& round);
   std::set<VmId> settled_strays(const Fleet& fleet, Time now);
   void count_unexplained(const Fleet& fleet, Time now);
   void look_for_old_records(const Fleet& fleet);
-  void carry_out(const std::vector<GoalChange>& changes);
+  void carry_out(const GoalChange& change);
   void set_filling(const std::vector<HostId>& hosts, bool filling);
   Pins read_pins(const Fleet& fleet, const std::vector<Entry>& entries);
   static void refuse(std::vector<Order>& orders, const Error& error);
@@ -61,7 +82,8 @@ class Controller {
   std::vector<Order> for_next_round_;
   std::vector<Order> in_round_;
 
-  bool reading_ = false;
+  bool reading_ = false;  // Until the round is over.
+  std::unique_ptr<Round> round_;
   size_t writing_ = 0;
   Time round_ended_ = kLongAgo;
   Duration busy_period_{};

@@ -91,6 +91,10 @@ Placer::Placer(const Fleet& fleet) : fleet_(&fleet), sites_(fleet.sites()) {
     if (vm->goal.deleted) continue;
     const Layout layout = layout_of(*vm, vm->goal);
     add(layout);
+    const int64_t tables = footprint_of(layout.sizes) - footprint_of(vm->sizes);
+    for (const HostId& name : layout.hosts) {
+      if (tables > 0 && index_.contains(name)) ring_[index_.at(name)].tables += tables;
+    }
     for (const Spare& spare : vm->goal.spares) count(spare, layout.sizes, 1);
   }
 }
@@ -250,6 +254,12 @@ Result<> Placer::check_primary(ImageSizes sizes, const HostId& name) const {
                 name, mib(memory_of(sizes)), sites_.one_for_each_replica() ? "site" : "rack");
   }
   return {};
+}
+
+bool Placer::is_outgrown(const HostId& name) const {
+  const Host* host = find(name);
+  return host != nullptr && std::cmp_greater(host->disk, host->record().disk_bytes) &&
+         std::cmp_less_equal(host->disk - host->tables, host->record().disk_bytes);
 }
 
 int64_t Placer::primaries(const HostId& name) const {

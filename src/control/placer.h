@@ -56,6 +56,9 @@ class Placer {
   // Whether a VM's hosts have room for it to grow by the layout's sizes.
   Result<Layout> check_growth(Layout more) const;
 
+  // Whether its VMs' tables have grown until its replicas no longer fit its capacity.
+  bool is_outgrown(const HostId& host) const;
+
   int64_t primaries(const HostId& host) const;
   int64_t replicas(const HostId& host) const;
 
@@ -74,6 +77,7 @@ class Placer {
     int64_t replicas = 0;
     int64_t memory = 0;  // Of its primaries.
     int64_t disk = 0;
+    int64_t tables = 0;            // Their part of that, as the fleet was read.
     std::vector<Standby> standby;  // For each domain and rack: the VMs that could fail over from there.
 
     const HostId& name() const { return info->record.name; }

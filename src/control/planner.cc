@@ -16,6 +16,20 @@ bool joins(const VmRecord& vm, const HostId& host) {
          !vm.stand_in_has_seat_of(host);
 }
 
+// For each host that does not answer, how long it is since any of its VMs' holders heard it.
+std::map<HostId, Duration> reported_absences(const Fleet& fleet) {
+  std::map<HostId, Duration> absences;
+  for (const auto& [name, witness] : fleet.hosts) {
+    if (!witness.report) continue;
+    for (const auto& [host, length] : witness.report->silences) {
+      if (fleet.host(host) != nullptr && fleet.host(host)->report) continue;
+      Duration& shortest = absences.try_emplace(host, length).first->second;
+      shortest = std::min(shortest, length);
+    }
+  }
+  return absences;
+}
+
 }  // namespace
 
 // One pass over one fleet.
@@ -24,18 +38,26 @@ class Planner::Look {
   Look(Planner& memory, const Fleet& fleet, Placer& placer, const std::set<HostId>& lost)
       : memory_(memory), fleet_(fleet), placer_(placer), lost_(lost) {}
 
-  Plan run() && {
-    for (const auto& [name, host] : fleet_.hosts) consider(name, host);
-    for (const Vm& vm : fleet_.vms) {
+  std::optional<Plan> go_on(Turn& turn) {
+    for (; next_host_ != fleet_.hosts.end(); ++next_host_) {
+      if (!turn.take()) return std::nullopt;
+      consider(next_host_->first, next_host_->second);
+    }
+    const auto look_at = [this](const Vm& vm) {
       if (!vm->goal.deleted) consider(vm);
+    };
+    if (!turn.go_through(fleet_.vms, next_vm_, 1, look_at)) return std::nullopt;
+    if (next_need_ == 0) {
+      std::ranges::stable_sort(needs_, {}, [](const Need& need) {
+        return std::pair(need.safe_copies, need.vm->sizes.memory_pages + need.vm->sizes.disk_pages);
+      });
     }
-    std::ranges::stable_sort(needs_, {}, [](const Need& need) {
-      return std::pair(need.safe_copies, need.vm->sizes.memory_pages + need.vm->sizes.disk_pages);
-    });
-    for (const Need& need : needs_) start_copy(need);
-    for (const Vm& vm : sound_) {
-      if (!spread_over_sites(vm)) choose_spares(vm);
-    }
+    const auto improve = [this](const Vm& vm) {
+      if (!spread_over_sites(vm) && !make_room_for_tables(vm)) choose_spares(vm);
+    };
+    if (!turn.go_through(needs_, next_need_, 1, [this](const Need& need) { start_copy(need); }) ||
+        !turn.go_through(sound_, next_sound_, 1, improve))
+      return std::nullopt;
     return std::move(plan_);
   }
 
@@ -293,10 +315,32 @@ class Planner::Look {
     });
   }
 
+  // No room is set aside for tables, so it is made as they grow. A replica keeps to its site, or the VM might
+  // span fewer.
+  bool make_room_for_tables(const Vm& vm) {
+    return std::ranges::any_of(vm->goal.hosts, [&](const HostId& host) {
+      if (host == vm->holder || !placer_.is_outgrown(host) || !fleet_.status(*vm)->fully_protected ||
+          !may_copy_from(vm->holder))
+        return false;
+      std::set<HostId> elsewhere;
+      for (const auto& [name, other] : fleet_.hosts) {
+        if (other.record.site != fleet_.host(host)->record.site) elsewhere.insert(elsewhere.end(), name);
+      }
+      const Layout layout = placer_.layout_of(*vm, vm->goal);
+      const Result<HostId> to = placer_.replacement(layout, host, std::move(elsewhere));
+      return to && placer_.suits(layout, host, *to) &&
+             copy_to(*to, {vm, host, fmt::format("tables have outgrown the capacity of {}", host)});
+    });
+  }
+
   Planner& memory_;
   const Fleet& fleet_;
   Placer& placer_;
-  const std::set<HostId>& lost_;
+  std::set<HostId> lost_;
+  std::map<HostId, FleetHost>::const_iterator next_host_ = fleet_.hosts.begin();
+  size_t next_vm_ = 0;
+  size_t next_need_ = 0;
+  size_t next_sound_ = 0;
   Plan plan_;
   std::vector<Need> needs_;
   std::vector<Vm> sound_;  // At rest, and in need of no repair.
@@ -305,22 +349,44 @@ class Planner::Look {
   std::map<HostId, int> copies_to_;
 };
 
+Planner::Planner(Duration repair_after, bool stand_ins)
+    : repair_after_(repair_after), stand_ins_(stand_ins) {}
+
+Planner::~Planner() = default;
+
 Plan Planner::plan(const Fleet& fleet, Placer& placer, Time now, const std::set<HostId>& lost) {
+  begin(fleet, placer, now, lost);
+  Turn turn = Turn::endless();
+  return *go_on(turn);
+}
+
+void Planner::begin(const Fleet& fleet, Placer& placer, Time now, const std::set<HostId>& lost) {
+  KEEL_ASSERT(!look_);
   away_.begin_look(now);
   lagging_.begin_look(now);
+  if (const bool is_first_look = !calm_since_; is_first_look) {
+    for (const auto& [host, length] : reported_absences(fleet)) away_.backdate(host, length);
+  }
   auto tried = std::exchange(out_of_reach_, {});
   for (const Vm& vm : fleet.vms) {
     if (!at_rest(*vm)) out_of_reach_.insert(tried.extract(vm->id));
   }
 
-  Plan plan = Look(*this, fleet, placer, lost).run();
+  look_ = std::make_unique<Look>(*this, fleet, placer, lost);
+  looked_at_ = now;
 
   const size_t hosts_up =
       std::ranges::count_if(fleet.hosts, [](auto& host) { return host.second.accepting(); });
-  if (!calm_since_ || hosts_up != hosts_up_ || !plan.returned.empty() || !plan.changes.empty())
-    calm_since_ = now;
+  if (!calm_since_ || hosts_up != hosts_up_) calm_since_ = now;
   hosts_up_ = hosts_up;
-  plan.calm_for = now - *calm_since_;
+}
+
+std::optional<Plan> Planner::go_on(Turn& turn) {
+  std::optional<Plan> plan = look_->go_on(turn);
+  if (!plan) return std::nullopt;
+  look_.reset();
+  if (!plan->returned.empty() || !plan->changes.empty()) calm_since_ = looked_at_;
+  plan->calm_for = looked_at_ - *calm_since_;
   return plan;
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/goals.h"
 #include "control/streaks.h"
+#include "control/turn.h"
 
 namespace keel {
 
@@ -26,13 +27,17 @@ struct Plan {
 };
 
 // It remembers only how long things have been wrong, so a new controller merely waits longer.
+// It does not for a silent host, since the holders tell it when they last heard that.
 class Planner {
  public:
-  explicit Planner(Duration repair_after, bool stand_ins = true)
-      : repair_after_(repair_after), stand_ins_(stand_ins) {}
+  explicit Planner(Duration repair_after, bool stand_ins = true);
+  ~Planner();
 
   // Counts its changes in `placer`. Hosts that an operator has declared `lost` get no grace period.
   Plan plan(const Fleet& fleet, Placer& placer, Time now, const std::set<HostId>& lost = {});
+  // The same over several turns. The fleet and the placer must last until `go_on` gives the plan.
+  void begin(const Fleet& fleet, Placer& placer, Time now, const std::set<HostId>& lost = {});
+  std::optional<Plan> go_on(Turn& turn);
 
  private:
   class Look;
@@ -44,6 +49,8 @@ class Planner {
   // For each VM that is not at rest, the destinations that its holder could not reach.
   std::map<VmId, std::set<HostId>> out_of_reach_;
 
+  std::unique_ptr<Look> look_;
+  Time looked_at_;
   std::optional<Time> calm_since_;
   size_t hosts_up_ = 0;
 };

@@ -50,6 +50,63 @@ class PlannerTest : public testing::Test {
   Time now;
 };
 
+TEST(LargeFleet, IsPlannedAndRebalancedInManyTurnsAsItWouldBeInOne) {
+  TestFleet fleet(200, 10);
+  fleet.down = {host(7), host(107)};
+  ASSERT_TRUE(fleet.fill(4000));
+  fleet.down.clear();
+  for (auto& [name, record] : fleet.hosts) record.filling = true;
+  fleet.crash(host(0));
+  const Fleet view = fleet.view();
+  const auto in_turns = [](auto& work, size_t least) {
+    for (size_t turns = 1;; ++turns) {
+      Turn turn;
+      const auto result = work.go_on(turn);
+      if (!result) continue;
+      EXPECT_GE(turns, least);
+      return *result;
+    }
+  };
+  const auto expect_same = [](const std::vector<GoalChange>& one, const std::vector<GoalChange>& other) {
+    EXPECT_FALSE(one.empty());
+    EXPECT_TRUE(std::ranges::equal(one, other, {}, &GoalChange::goal, &GoalChange::goal));
+  };
+  Placer at_once(view);
+  Placer by_turns(view);
+  const Plan whole = Planner(kGrace).plan(view, at_once, {}, {host(0)});
+  Planner planner(kGrace);
+  planner.begin(view, by_turns, {}, {host(0)});
+  const Plan pieced = in_turns(planner, 2 * view.vms.size() / Turn::kSteps);
+  expect_same(whole.changes, pieced.changes);
+  expect_same(whole.spares, pieced.spares);
+  Rebalancer rebalancer(view, {}, by_turns, {});
+  expect_same(rebalance(view, {}, at_once).changes, in_turns(rebalancer, 2).changes);
+}
+
+TEST_F(PlannerTest, JustEnoughReplicasLeaveAHostThatTablesHaveOutgrown) {
+  for (auto& [name, record] : fleet.hosts) record.disk_bytes = 100 * MiB;
+  const VmRecord& growing = fleet.add(0, 1, 2);
+  for (int i = 0; i < 4; ++i) fleet.add(5, 0, 7);
+  const auto copies_with = [&](uint32_t tables_mib) {
+    size_t copies = 0;
+    for (int round = 0; round < 5; ++round, fleet.meet_goals()) {
+      view = fleet.view();
+      view.hosts.at(growing.holder).report->vms.at(0).table_pages = tables_mib * MiB / kPageSize;
+      copies += plan_view_after(1s).changes.size();
+    }
+    return copies;
+  };
+  EXPECT_EQ(copies_with(20), 0);
+  EXPECT_EQ(copies_with(30), 1);
+  EXPECT_EQ(copies_with(60), 2);
+  EXPECT_EQ(Placer(view).replicas(host(0)), 2);
+  for (const auto& [name, vm] : fleet.vms) EXPECT_EQ(fleet.racks_of(vm), 3);
+
+  // An operator who names the hosts may overfill one.
+  for (int i = 0; i < 6; ++i) fleet.add(5, 0, 7);
+  EXPECT_EQ(copies_with(1), 0);
+}
+
 TEST_F(PlannerTest, ARebootWithinTheGracePeriodCopiesNothing) {
   ASSERT_TRUE(fleet.fill(40));
   for (int reboot = 0; reboot < 3; ++reboot) {

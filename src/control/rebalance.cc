@@ -8,6 +8,8 @@ namespace {
 
 using Vm = std::shared_ptr<const VmRecord>;
 
+constexpr size_t kVmsWeighedInAStep = 32;
+
 bool leaves_its_site(const Fleet& fleet, const VmRecord& vm, const HostId& from, const HostId& to) {
   return fleet.is_preferred(vm, from) && !fleet.is_preferred(vm, to);
 }
@@ -72,50 +74,58 @@ std::optional<GoalChange> best_copy(const Fleet& fleet, const std::vector<Vm>& v
 }  // namespace
 
 Rebalancing rebalance(const Fleet& fleet, const Pins& pins, Placer& placer, const std::set<VmId>& strays) {
-  std::vector<Vm> movable;
-  std::set<HostId> occupied;  // With a change under way.
-  size_t under_way = 0;
+  Turn turn = Turn::endless();
+  return *Rebalancer(fleet, pins, placer, strays).go_on(turn);
+}
+
+Rebalancer::Rebalancer(const Fleet& fleet, const Pins& pins, Placer& placer, const std::set<VmId>& strays)
+    : fleet_(fleet), placer_(placer) {
   for (const Vm& vm : fleet.vms) {
     const VmStatus* status = fleet.status(*vm);
     if (vm->goal.deleted || status == nullptr || status->state == VmState::paused) continue;
     if (!at_rest(*vm) || vm->goal.stand_in || status->state == VmState::starting) {
-      ++under_way;
-      occupied.insert(vm->goal.hosts.begin(), vm->goal.hosts.end());
+      ++under_way_;
+      occupied_.insert(vm->goal.hosts.begin(), vm->goal.hosts.end());
       continue;
     }
     const auto pin = pins.find(vm->name);
     const bool pinned = pin != pins.end() && pin->second == vm->holder;
-    if (!pinned && fleet.host(vm->holder)->report && status->fully_protected &&
-        status->state != VmState::halted)
-      movable.push_back(vm);
-  }
-
-  Rebalancing result;
-  for (const Vm& vm : movable) {
-    if (under_way + result.changes.size() >= kRebalancingAtOnce) break;
-    auto change = strays.contains(vm->id) ? step_to_preferred_site(fleet, vm, placer) : std::nullopt;
-    if (!change) continue;
-    occupied.insert(change->goal.hosts.begin(), change->goal.hosts.end());
-    propose(std::move(*change), placer, result.changes);
-  }
-  for (const GoalChange& change : result.changes) std::erase(movable, change.vm);
-  for (const auto& [name, host] : fleet.hosts) {
-    if (under_way + result.changes.size() >= kRebalancingAtOnce) break;
-    if (!host.record.filling || !host.accepting() || occupied.contains(name)) continue;
-    if (host.report->lacks_lease_store) continue;
-    auto change = host.report->runner_fails ? std::nullopt : best_handover(fleet, movable, placer, name);
-    if (!change) change = best_copy(fleet, movable, placer, name);
-    if (!change) {
-      result.filled.push_back(name);
+    if (pinned || !fleet.host(vm->holder)->report || !status->fully_protected ||
+        status->state == VmState::halted)
       continue;
-    }
-    std::erase(movable, change->vm);
-    occupied.insert(change->goal.hosts.begin(), change->goal.hosts.end());
-    propose(std::move(*change), placer, result.changes);
+    movable_.push_back(vm);
+    if (strays.contains(vm->id)) strays_.push_back(vm);
+  }
+}
+
+std::optional<Rebalancing> Rebalancer::go_on(Turn& turn) {
+  const auto bring_home = [this](const Vm& vm) {
+    if (!may_change_more()) return;
+    if (auto change = step_to_preferred_site(fleet_, vm, placer_)) add(std::move(*change));
+  };
+  if (!turn.go_through(strays_, next_stray_, kReplicas - 1, bring_home)) return std::nullopt;
+  for (; next_host_ != fleet_.hosts.end() && may_change_more(); ++next_host_) {
+    const auto& [name, host] = *next_host_;
+    if (!host.record.filling || !host.accepting() || occupied_.contains(name)) continue;
+    if (host.report->lacks_lease_store) continue;
+    if (!turn.take(movable_.size() / kVmsWeighedInAStep)) return std::nullopt;
+    fill(name, host);
   }
   // The last step may be one that only this round's changes make possible.
-  if (under_way + result.changes.size() > 0) result.filled.clear();
-  return result;
+  if (under_way_ + result_.changes.size() > 0) result_.filled.clear();
+  return std::move(result_);
+}
+
+void Rebalancer::fill(const HostId& name, const FleetHost& host) {
+  auto change = host.report->runner_fails ? std::nullopt : best_handover(fleet_, movable_, placer_, name);
+  if (!change) change = best_copy(fleet_, movable_, placer_, name);
+  change ? add(std::move(*change)) : result_.filled.push_back(name);
+}
+
+void Rebalancer::add(GoalChange change) {
+  std::erase(movable_, change.vm);
+  occupied_.insert(change.goal.hosts.begin(), change.goal.hosts.end());
+  propose(std::move(change), placer_, result_.changes);
 }
 
 }  // namespace keel

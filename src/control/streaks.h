@@ -22,6 +22,9 @@ class Streaks {
     return now_ - since_.emplace(key, found == before_.end() ? now_ : found->second).first->second;
   }
 
+  // Begins its streak earlier than this look, on the word of others.
+  void backdate(const Key& key, Duration length) { since_[key] = now_ - length; }
+
   bool noted_last_time(const Key& key) const { return before_.contains(key); }
 
  private:

@@ -1,5 +1,5 @@
 keel_library(keel_protocol
-  SOURCES wire/checkpoint.cc records/directory.cc flow/path.cc flow/window.cc records/life_record.cc flow/link.cc records/guarded_store.cc records/quorum.cc records/record.cc records/salvage.cc wire/status.cc
+  SOURCES wire/checkpoint.cc records/directory.cc flow/path.cc flow/window.cc records/life_record.cc flow/link.cc records/guarded_store.cc records/store_detour.cc records/quorum.cc records/record.cc records/salvage.cc wire/status.cc
           records/names.cc records/place.cc records/stored_json.cc wire/key_binding.cc wire/submission.cc wire/version.cc wire/wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc

@@ -9,6 +9,9 @@
 **Fix.** A primary reports what its tables take, and the placer counts that for each replica, spare and move.
 To set the whole 3.5 GiB aside would have refused most small VMs for room that they never use.
 
-**Cost, and what is left.** Tables can grow after a VM is placed, and count as empty while it has no primary. A host whose disk is full takes no replica in any case.
+So room is made as they grow. Once tables take a host beyond its capacity, which by default is half of its disk, the controller copies backups from it to hosts of the same site that have room, until it fits.
+A host that an operator has overfilled with `--hosts` is left alone.
 
-**Test.** `Placer.CountsWhatAVmsTablesTake`.
+**Cost, and what is left.** Those copies. Nothing moves if no neighbour has room, and primaries stay. Tables count as empty while their VM has no primary. A host whose disk is full takes no replica in any case.
+
+**Tests.** `Placer.CountsWhatAVmsTablesTake` and `PlannerTest.JustEnoughReplicasLeaveAHostThatTablesHaveOutgrown`.

@@ -11,6 +11,9 @@ It must reach the outlets that the holder does, or it would hand the VM straight
 
 **Cost.** One hand-over, and the mark comes 3 s later than otherwise.
 
-**What is left.** If no backup reaches both the store and those outlets, the VM stays unrepaired and the destination still changes.
+**If no backup reaches both,** the holder stays, and sends its reads and its writes of VMs' records through a backup that reaches the store. To the protocol that is only a slower link.
+Each read also goes the direct way, which ends the detour once it is answered. A member that is back and still marked needs a change too.
+To hand over regardless was rejected: swaps would have waited for a whole copy. A backup of 0.5.0 passes nothing on.
 
-**Test.** `SicknessUnderControl.APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMustBeReplaced`.
+**Tests.** `SicknessUnderControl.APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMustBeReplaced`, `AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank`,
+`AMemberThatWasMarkedThroughABackupCountsAgainOnItsReturn` and `ARepairThroughABackupOutlastsTheLossOfEachWritesAnswer`.

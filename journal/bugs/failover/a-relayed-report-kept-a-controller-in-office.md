@@ -12,6 +12,10 @@ Without the relayed survey, a move to the controller across the cut was never gi
 
 **Fix.** A relayed primary counts as unheard, and the reason to resign stands for as long as the cut does. Both scenarios are as they were.
 
-**Cost.** Such a repair is some 17 s late again, while a stand-in protects the VM. `ARepairDoesNotWaitForAnotherController` is expected to fail.
+That made such a repair 17 s late again, since the successor timed the absence anew. Each holder now reports when it last heard its VMs' hosts, and a new controller starts from the shortest of those silences.
+The scenario for it had also asked that the controller stay, which `AControllerCutFromAPrimaryMakesWay` forbids. It keeps its deadlines, without that.
 
-**Tests.** `ARepairComesThoughItNeedsTheHostThatTheControllerIsCutFrom`, `AControllerCutFromAPrimaryMakesWay`, `AVmThatCannotBeRepairedKeepsNoControllerInOffice`.
+**Cost.** A few more entries in each report. Holders of 0.5.0 give none.
+
+**Tests.** `ARepairComesThoughItNeedsTheHostThatTheControllerIsCutFrom`, `AControllerCutFromAPrimaryMakesWay`, `AVmThatCannotBeRepairedKeepsNoControllerInOffice`,
+`ARepairIsNotLateForAChangeOfController`, `ANewControllerGivesAnAbsentHostJustTheRestOfItsTime`.

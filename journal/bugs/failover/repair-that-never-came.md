@@ -15,7 +15,7 @@ So does a create, and a move is given up (`AMoveGivesUpAHostThatThePrimaryCannot
 **Such a controller's successor repaired some 17 s late.** The controller now asks a silent holder again through a backup that hears it, as surveys of large fleets already go through relays.
 It uses only the VMs' states from that answer. The host still counts as away, or a controller that is cut from its own VM's backup would not replace it. A backup passes each announced record on to the holder.
 That costs a second survey, of up to 300 ms, in a round with such a holder, and up to two more messages for each announcement. A backup of 0.3.0 passes on no record.
-At first it also stayed in office, which [kept other repairs from coming](a-relayed-report-kept-a-controller-in-office.md). So it resigns again, and the 17 s are still open.
+At first it also stayed in office, which [kept other repairs from coming](a-relayed-report-kept-a-controller-in-office.md). So it resigns again, and its successor learns from the holders how long a host has been away.
 
 **Still open.** A create waits for a primary whose disk hung in the last 3 s, since only that host has the program. `test_a_create_does_not_wait_for_a_disk_that_has_just_hung` is expected to fail.
 

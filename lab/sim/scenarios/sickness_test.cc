@@ -690,11 +690,67 @@ TEST_F(SicknessUnderControl, APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMus
   EXPECT_EQ(recover(), "");
 }
 
-TEST_F(SicknessUnderControl, NotYetAVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank) {
+TEST_F(SicknessUnderControl, AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank) {
   world.leases.cut_off = {A.name};
   world.bank.cut_off = {B.name};
   C.lose_power();
-  EXPECT_NOT_YET(protected_within(world.setup.repair_after + 20s, C));
+  EXPECT_TRUE(protected_within(world.setup.repair_after + 20s, C));
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(SicknessUnderControl, AMemberThatWasMarkedThroughABackupCountsAgainOnItsReturn) {
+  for (Host* spare : {&D, &E}) spare->lose_power();
+  world.leases.cut_off = {A.name};
+  world.bank.cut_off = {B.name, C.name};
+  const auto away = drop(touching(C));
+  const auto is_out = [&] { return vm().record().member_on(C.name)->out; };
+  ASSERT_TRUE(within(20s, is_out));
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  wait(5s);
+  lift(away);
+  EXPECT_TRUE(within(20s, [&] { return !is_out(); }));
+  EXPECT_EQ(generation(), 1);
+  EXPECT_TRUE(A.node().report().lacks_lease_store);
+  world.leases.cut_off = {};
+  EXPECT_TRUE(world.poll_until([&] { return !A.node().report().lacks_lease_store; }, 5s));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(SicknessUnderControl, ARepairThroughABackupOutlastsTheLossOfEachWritesAnswer) {
+  size_t lost = 0;
+  const auto losses = drop([&](const Packet& packet) {
+    return packet.as<StoreAnswer>() != nullptr && packet.as<StoreAnswer>()->done && ++lost > 0;
+  });
+  world.leases.cut_off = {A.name};
+  world.bank.cut_off = {B.name};
+  C.lose_power();
+  EXPECT_TRUE(protected_within(world.setup.repair_after + 20s, C));
+  EXPECT_GT(lost, 0);
+  lift(losses);
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  A.lose_power();
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(SicknessUnderControl, AControllerThatLacksReportsAnnouncesFewRecordsInOneTurn) {
+  Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  std::vector<Host*> others{&A, &B, &C, &D, &E};
+  std::erase(others, &controller);
+  constexpr size_t kVms = 160;
+  for (size_t i = 0; i < kVms; ++i)
+    launch(fmt::format("vm{}", i), {others[0]->name, others[1]->name, others[2]->name});
+  std::map<Duration, size_t> sent_at;
+  size_t sent = 0;
+  const auto late = drop([&](const Packet& packet) {
+    if (packet.from == controller.index && packet.as<Announce>() != nullptr)
+      ++sent, ++sent_at[world.sim.now()];
+    return packet.as<Surveyed>() != nullptr && packet.as<Surveyed>()->host == others[0]->name;
+  });
+  wait(3s);
+  lift(late);
+  EXPECT_GE(sent, 2 * kVms);
+  for (const auto& [time, count] : sent_at) EXPECT_LT(count, kVms);
 }
 
 TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
@@ -719,11 +775,11 @@ TEST_F(SicknessUnderControl, ARepairComesThoughItNeedsTheHostThatTheControllerIs
   drop((from(*others[0]) & to(controller)) | (from(controller) & to(*others[0])));
   others[2]->lose_power();
   const auto replaced = [&] { return !vm("needy").record().involves(others[2]->name); };
-  // The controller first allows time for its own repair, and its successor times the absence anew.
+  // The controller first allows time for its own repair.
   EXPECT_TRUE(world.poll_until(replaced, 2 * world.setup.repair_after + 40s));
 }
 
-TEST_F(SicknessUnderControl, NotYetARepairDoesNotWaitForAnotherController) {
+TEST_F(SicknessUnderControl, ARepairIsNotLateForAChangeOfController) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
   std::vector<Host*> others{&A, &B, &C, &D, &E};
   std::erase(others, &controller);
@@ -734,8 +790,22 @@ TEST_F(SicknessUnderControl, NotYetARepairDoesNotWaitForAnotherController) {
     return std::ranges::count(vm("other").record().goal.hosts, others[2]->name) == 0;
   };
   const auto has_left = [&] { return vm("other").record().member_on(others[2]->name) == nullptr; };
-  EXPECT_NOT_YET(world.poll_until(replaced, world.setup.repair_after + 5s) && within(kPromised, has_left) &&
-                 controller.control().leading());
+  EXPECT_TRUE(world.poll_until(replaced, world.setup.repair_after + 5s) && within(kPromised, has_left));
+}
+
+TEST_F(SicknessUnderControl, ANewControllerGivesAnAbsentHostJustTheRestOfItsTime) {
+  Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  std::vector<Host*> others{&A, &B, &C, &D, &E};
+  std::erase(others, &controller);
+  launch("other", {others[0]->name, others[1]->name, others[3]->name});
+  others[3]->lose_power();
+  wait(5s);
+  controller.lose_power();
+  const auto replaced = [&] {
+    return std::ranges::count(vm("other").record().goal.hosts, others[3]->name) == 0;
+  };
+  EXPECT_FALSE(world.poll_until(replaced, world.setup.repair_after - 8s));
+  EXPECT_TRUE(world.poll_until(replaced, 8s));
 }
 
 TEST_F(SicknessUnderControl, AVmThatCannotBeRepairedKeepsNoControllerInOffice) {

@@ -42,11 +42,11 @@ BackupHealth backup_health(Context& context, const Group& group, const Member& m
   return health;
 }
 
-// Only a holder marks a member out or replaces it, and both take the lease store.
+// Only a holder marks a member out or back, or replaces it, and each takes the lease store.
 bool members_need_change(const Group& group) {
   const VmRecord& record = group.record();
   const auto needs_mark = [&](const Member& member) {
-    return !member.out && group.state_of(member.host) == ReplicaState::unreachable;
+    return group.state_of(member.host) == (member.out ? ReplicaState::current : ReplicaState::unreachable);
   };
   const auto needs_seat = [&](const HostId& host) { return record.member_on(host) == nullptr; };
   return std::ranges::any_of(record.members, needs_mark) ||

@@ -58,6 +58,8 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   if (present.own.cannot_run && !present.own.out_of_service) context_.runner_failed_at = now;
   if (auto verdict = complaints_.reason_to_hand_over(present, now))
     return Leaving{verdict->heir, std::move(verdict->why)};
+  if (const auto relay = complaints_.way_to_lease_store(present, now))
+    context_.leases.detour().go_through(*relay);
   // Its own next takeover fetches a sound copy.
   if (!local_.whole() && context_.trouble.empty() && has_lease())
     return Leaving{context_.self(), "this host's replica is damaged"};

@@ -190,6 +190,18 @@ std::optional<Complaints::Verdict> Complaints::reason_to_hand_over(const Health&
   return judge(Complaint::out_of_service, Complaint::no_lease_store, health, now);
 }
 
+std::optional<HostId> Complaints::way_to_lease_store(const Health& health, Time now) const {
+  constexpr Complaint kComplaint = Complaint::no_lease_store;
+  constexpr auto kIndex = static_cast<size_t>(kComplaint);
+  const std::optional<Spell>& spell = spells_.at(kIndex);
+  if (!spell || now - spell->since < kRules.at(kIndex).borne_for || choose_heir(health, kComplaint))
+    return std::nullopt;
+  for (const BackupHealth& backup : health.backups) {
+    if (is_ready(backup, kComplaint) && backup.services.has_lease_store) return backup.host;
+  }
+  return std::nullopt;
+}
+
 bool Complaints::has(Complaint complaint) const {
   return spells_.at(static_cast<size_t>(complaint)).has_value();
 }

@@ -43,6 +43,9 @@ class Complaints {
 
   std::optional<Verdict> reason_to_let_go(const Health& health, Time now);
   std::optional<Verdict> reason_to_hand_over(const Health& health, Time now);
+  // The backup through which to reach the lease store, if it is time to hand over for that, and no heir will
+  // do.
+  std::optional<HostId> way_to_lease_store(const Health& health, Time now) const;
   bool has(Complaint complaint) const;
 
  private:

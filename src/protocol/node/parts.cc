@@ -37,6 +37,22 @@ void pass_to_holder(Context& context, const HostId& from, const Announce& announ
     context.send(record.holder, announce);
 }
 
+std::vector<HostSilence> silences_around(const Context& context, const std::vector<VmStatus>& held) {
+  std::set<HostId> hosts;
+  for (const VmStatus& vm : held) {
+    if (const VmRecord* record = context.directory.find(vm.name))
+      hosts.insert(record->goal.hosts.begin(), record->goal.hosts.end());
+  }
+  hosts.erase(context.self());
+  std::vector<HostSilence> silences;
+  for (const HostId& host : hosts) {
+    const auto peer = context.peers.find(host);
+    const bool was_heard = peer != context.peers.end() && peer->second.heard_at != kLongAgo;
+    silences.push_back({host, was_heard ? context.now() - peer->second.heard_at : Duration{}});
+  }
+  return silences;
+}
+
 }  // namespace
 
 Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
@@ -259,6 +275,8 @@ void Node::Parts::receive(const HostId& from, Message message) {
                    if (Primary* found = primary(m.vm)) found->on(from, m);
                  },
                  [&](CallReportTaken& m) { context.left_calls.on(m); },
+                 [&](StoreCall& m) { context.leases.detour().on(from, m); },
+                 [&](StoreAnswer& m) { context.leases.detour().on(m); },
                  [&](Witness&) { lives.note_news(); },
                  [&](Where& m) { context.directory.compare(from, m); },
                  [&](Announce& m) {
@@ -307,6 +325,7 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
     if (name == only_vm) report.dropped.push_back(replica);
   }
   report.life = context.life;
+  report.silences = silences_around(context, report.vms);
   report.lost_records = context.lost_records;
   report.calling_for = context.left_calls.vms();
   context.ports.observer.add_to(report);

@@ -18,11 +18,7 @@ bool shows_absence(const std::vector<Entry>& /*listing*/) { return true; }
 }  // namespace
 
 GuardedStore::GuardedStore(const Ports& ports, HostId self, Peers& peers)
-    : raw_(ports.leases),
-      clock_(ports.clock),
-      observer_(ports.observer),
-      self_(std::move(self)),
-      peers_(peers) {}
+    : raw_(ports), clock_(ports.clock), observer_(ports.observer), self_(std::move(self)), peers_(peers) {}
 
 void GuardedStore::get(std::string key, Callback<Entry> done) {
   guarded(key, std::move(done), [this, key](auto answer) { raw_.get(key, std::move(answer)); });
@@ -97,6 +93,7 @@ std::optional<Position> GuardedStore::lone_commit(const HostId& host, VmId vm) c
 }
 
 void GuardedStore::tick() {
+  raw_.tick();
   if (!round_ && (clock_.now() >= next_check_ || !next_.waiting.empty())) begin_round();
 }
 

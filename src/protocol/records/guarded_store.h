@@ -11,6 +11,7 @@
 #include "protocol/peers.h"
 #include "protocol/ports/ports.h"
 #include "protocol/records/life_record.h"
+#include "protocol/records/store_detour.h"
 
 namespace keel {
 
@@ -42,7 +43,9 @@ class GuardedStore final : public LeaseStore {
   // What that host's record had when a check last read it.
   std::optional<Position> lone_commit(const HostId& host, VmId vm) const;
   Result<> in_service() const;
-  bool reachable() const { return reachable_; }  // The latest check was answered.
+  // The latest check was answered, and needed no other host.
+  bool reachable() const { return reachable_ && !raw_.link_is_cut(); }
+  StoreDetour& detour() { return raw_; }
 
   std::function<void()> on_checked;
   // Until it has once succeeded, it is given this host's record before a check concludes anything from that.
@@ -71,7 +74,7 @@ class GuardedStore final : public LeaseStore {
   std::string sign_of_age(const Seal& seal) const;
   void end_round(const Result<>& result);
 
-  LeaseStore& raw_;
+  StoreDetour raw_;
   Clock& clock_;
   Observer& observer_;
   HostId self_;

@@ -386,11 +386,27 @@ struct Surveyed {
   Bytes as_received;  // What a relay sends on, so that the report keeps the fields of later versions.
 };
 
-using Message =
-    std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
-                 Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
-                 CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
-                 Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound, Sounding,
-                 CallReport, CallReportTaken, BackupOrders, BackupReports, AskAge, Age>;
+// A call to the lease store, for the receiver to make. See store_detour.h.
+struct StoreCall {
+  uint64_t number = 0;
+  uint64_t cluster = 0;
+  std::string key;
+  std::optional<std::string> value;  // Without one it is a read.
+  Revision expected = 0;
+  std::vector<Entry> conditions;
+};
+
+struct StoreAnswer {  // An error gets none.
+  uint64_t number = 0;
+  bool done = false;
+  Entry now;
+};
+
+using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise,
+                             Refusal, Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected,
+                             CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
+                             Submit, Submitted, Survey, Surveyed, Beat, Restarting, Witness, Remind, Missing,
+                             Declined, PagesWanted, PagesFound, Sounding, CallReport, CallReportTaken,
+                             BackupOrders, BackupReports, AskAge, Age, StoreCall, StoreAnswer>;
 
 }  // namespace keel

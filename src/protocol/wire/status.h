@@ -220,6 +220,11 @@ struct OutletReach {
   Duration unanswered_for{};
 };
 
+struct HostSilence {
+  HostId host;
+  Duration length{};  // Since it was last heard, or none if it never was.
+};
+
 struct HostReport {
   std::string trouble;  // Empty while the host votes; otherwise why it does not.
   bool leaving = false;
@@ -241,6 +246,7 @@ struct HostReport {
   bool lacks_lease_store = false;
   std::vector<std::string> calling_for;  // VMs that have left it, and have yet to hear how its calls ended.
   bool lost_records = false;             // Damage may have taken all trace of a replica.
+  std::vector<HostSilence> silences;     // Of the other hosts of the VMs that it holds.
 
   std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
   bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }

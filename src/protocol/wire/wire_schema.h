@@ -105,10 +105,11 @@ KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp
             (19, proposed), (156, mending), (157, lost_commit), (520, labels), (560, end_unknown),
             (561, votes), (640, originals));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
+KEEL_FIELDS(HostSilence, (1, host), (2, length));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
             (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
             (70, disk_stalled), (71, outlets), (72, lacks_lease_store), (280, calling_for),
-            (641, lost_records));
+            (641, lost_records), (700, silences));
 
 // Messages. One without fields needs no line of its own.
 KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, check_outlet), (6, wanted),
@@ -166,6 +167,9 @@ KEEL_FIELDS(BackupReport, (1, vm), (2, sends), (3, knows_after), (4, head), (5, 
 KEEL_FIELDS(BackupReports, (1, reports));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
+KEEL_FIELDS(Entry, (1, key), (2, value), (3, revision));
+KEEL_FIELDS(StoreCall, (1, number), (2, cluster), (3, key), (4, value), (5, expected), (6, conditions));
+KEEL_FIELDS(StoreAnswer, (1, number), (2, done), (3, now));
 
 KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, DataEcho), (5, Ask),
              (6, AskAnswer), (7, Fence), (8, Promise), (9, Refusal), (10, Fetch), (11, Prepare),
@@ -174,6 +178,7 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
              (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
              (86, PagesFound), (122, Sounding), (280, CallReport), (281, CallReportTaken),
-             (350, BackupOrders), (351, BackupReports), (480, AskAge), (481, Age));
+             (350, BackupOrders), (351, BackupReports), (480, AskAge), (481, Age), (700, StoreCall),
+             (701, StoreAnswer));
 
 }  // namespace keel
