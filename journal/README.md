@@ -148,6 +148,7 @@ one replaced. The [manual](../README.md) describes today's product.
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [What the fixes of 0.6.0 cost](measurements/what-the-fixes-of-0.6.0-cost.md)
 - [Past measurements](measurements/past-figures.md)
 - [Figures from the users' pages](measurements/figures-from-the-guide.md)
 - [The runner and the protocol, timed alone](measurements/parts-alone.md)

@@ -7,6 +7,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Swaps, outlets and banks
 
+- [`keel-bank conform` passed broken banks](swaps/conform-passed-broken-banks.md)
 - [A busy etcd key stopped a whole stream](swaps/a-busy-etcd-key-stopped-a-stream.md)
 - [A caller got one byte of its response in a restart](swaps/a-caller-got-one-byte.md)
 - [A dead name server stopped every dial](swaps/a-dead-name-server-stopped-every-dial.md)
@@ -25,6 +26,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A restart paid held swaps whose callers had given up](swaps/held-swaps-were-paid-when-callers-gave-up.md)
 - [A retry that only polled passed for a parting swap](swaps/a-retry-that-polled-passed-for-a-parting-swap.md)
 - [A retry that timed out at once passed for a parting swap](swaps/a-late-retry-passed-for-a-parting-swap.md)
+- [A sleeping program was ended before it booked](swaps/a-sleeping-program-was-ended-before-it-booked.md)
 - [A slow read passes for a long poll](swaps/a-slow-read-passes-for-a-long-poll.md)
 - [A thread that a restart held back passed for idle](swaps/a-held-thread-passed-for-idle.md)
 - [After a power cut or a rebuild, a VM waited for an outlet that it did not need](swaps/vm-waited-for-an-outlet-it-did-not-need.md)
@@ -42,12 +44,12 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Swaps that the kernel had accepted were dropped](swaps/accepted-swaps-were-dropped.md)
 - [The first look-up of a name came too late](swaps/the-first-look-up-came-too-late.md)
 - [The first process lost its range of numbers](swaps/the-first-process-lost-its-range.md)
-- [`keel-bank conform` passed broken banks](swaps/conform-passed-broken-banks.md)
 
 ## Clients, requests and replies
 
+- [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
+- [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
 - [A 429 after paying freed the key](clients/a-429-after-paying-freed-the-key.md)
-- [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
 - [A closed Python client refused a request that had been paid](clients/resend-refused-after-close.md)
 - [A damaged journal passed as sound](clients/a-damaged-journal-passed-as-sound.md)
 - [A forget that was made was called refused](clients/a-forget-that-was-made-was-called-refused.md)
@@ -59,6 +61,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A number of a reassigned name ran again](clients/a-reassigned-name-ran-again.md)
 - [A paid request got 404](clients/a-paid-request-got-404.md)
 - [A pause refused new keys](clients/a-pause-refused-new-keys.md)
+- [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
 - [A read whose key 0.5.0 had kept ran again](clients/a-kept-read-ran-again-after-an-upgrade.md)
 - [A receipt of 20 KiB became a final 502](clients/large-reply-became-a-502.md)
 - [A request passed for one of its VM's namesake](clients/a-request-passed-for-its-namesakes.md)
@@ -69,6 +72,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A stop during a failover forgot a caller that was away](clients/a-failover-forgot-an-absent-caller.md)
 - [A timeout came together with its outcome](clients/a-timeout-came-with-its-outcome.md)
 - [A token that was signed anew refused a true repeat](clients/a-token-signed-anew-refused-a-repeat.md)
+- [A waiting restart kept every attempt](clients/a-waiting-restart-kept-every-attempt.md)
 - [A wrong clock freed a hostname](clients/a-wrong-clock-freed-a-hostname.md)
 - [Abandoning kept the keys of requests that never ran, and missed others](clients/abandoning-kept-keys-and-missed-requests.md)
 - [An abandoned request ran later](clients/an-abandoned-request-ran-later.md)
@@ -87,33 +91,30 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [One crash lost a key's age](clients/one-crash-lost-a-keys-age.md)
 - [Python's `call` repeated a copy](clients/a-python-call-repeated-a-copy.md)
 - [Replies to another name pushed an unread one out](clients/another-names-replies-pushed-one-out.md)
-- [The Python client overran its timeout after a large reply](clients/a-timeout-was-ignored-behind-large-replies.md)
 - [The journal's file held nothing after a crash, and a backup dropped its lock](clients/journal-file-lacks-requests.md)
+- [The Python client overran its timeout after a large reply](clients/a-timeout-was-ignored-behind-large-replies.md)
 - [The room for keys filled needlessly](clients/the-room-for-keys-filled-needlessly.md)
 - [Two `keel vm send` drew one number](clients/two-sends-drew-one-number.md)
 - [Unfetched replies held the guest, or were forgotten](clients/unfetched-replies-held-the-guest.md)
 - [Waiting requests filled the link](clients/waiting-requests-filled-the-link.md)
-- [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
-- [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
 
 ## Failover and repair
 
-- [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
-- [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
-- [A VM that only makes calls waited for every bank](failover/a-vm-that-only-calls-waited-for-every-bank.md)
-- [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
-- [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
 - [A crash and a reboot together must pause the VM](failover/a-crash-and-a-reboot-together-must-pause.md)
+- [A distant backup delayed a failover, or prevented it and all repair](failover/a-very-distant-backup-prevents-a-failover.md)
 - [A distant backup, or a slow former primary, held the guest back](failover/distant-or-slow-backup-held-its-guest-back.md)
 - [A failover waits for a slow backup, a copy, or a host without descriptors](failover/failover-waits-for-a-second-copy.md)
 - [A former primary answered from its old state](failover/a-former-primary-answered-from-old-state.md)
 - [A frozen runner kept its VM](failover/frozen-runner-kept-its-vm.md)
 - [A hand-over that waited for etcd prevented the void of a mark](failover/an-open-claim-prevented-a-void.md)
 - [A hand-over to a distant host was always taken back](failover/a-distant-heir-was-never-waited-for.md)
+- [A lossy primary with HTTP outlets kept its VM](failover/a-lossy-primary-with-http-outlets-kept-its-vm.md)
+- [A mark of unknown fate kept a member from counting](failover/a-mark-of-unknown-fate-kept-a-member-out.md)
 - [A member that was marked out could not count again without etcd](failover/a-marked-member-could-not-count-without-etcd.md)
 - [A move from a displaced host to its stand-in became a failover](failover/a-move-from-a-displaced-host-became-a-failover.md)
 - [A move hid the note of commits](failover/a-move-hid-the-note-of-commits.md)
 - [A move was given up with a wrong reason](failover/a-move-was-given-up-with-a-wrong-reason.md)
+- [A new controller stalled its host](failover/a-new-controller-stalled-its-host.md)
 - [A paused primary gave way to a backup that could not take over](failover/a-paused-primary-gave-way-to-a-suspect.md)
 - [A primary let go when nobody could claim](failover/a-primary-let-go-while-etcd-was-down.md)
 - [A primary on a bad link or a slow disk kept its VMs](failover/primary-on-a-bad-link-kept-its-vms.md)
@@ -127,14 +128,20 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A sick primary let go too late, or never](failover/sick-primary-let-go-too-late.md)
 - [A silent host had the lease store to itself](failover/a-silent-host-had-the-lease-store-to-itself.md)
 - [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
+- [A slow etcd kept a VM on a narrow link](failover/a-slow-etcd-kept-a-vm-on-a-narrow-link.md)
 - [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
-- [A very distant backup prevents a failover](failover/a-very-distant-backup-prevents-a-failover.md)
+- [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
+- [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
+- [A VM that only makes calls waited for every bank](failover/a-vm-that-only-calls-waited-for-every-bank.md)
+- [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
+- [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
 - [Equal loss on all links deposed primaries](failover/equal-loss-deposed-primaries.md)
 - [Every link seemed 100 ms slow](failover/every-link-seemed-100-ms-slow.md)
 - [No repair came for a second lost backup, or past a controller's broken link](failover/repair-that-never-came.md)
 - [One slow answer called a stand-in](failover/one-slow-answer-called-a-stand-in.md)
 - [One very slow backup silenced a guest for seconds](failover/a-very-slow-backup-silenced-a-guest.md)
 - [Readers of status prevented a failover](failover/status-readers-prevented-failover.md)
+- [The bank's only answer was waited out](failover/the-banks-only-answer-was-waited-out.md)
 - [Two emptied backups were never refilled](failover/two-emptied-backups-were-never-refilled.md)
 - [Two hosts that were cut off together vouched for each other](failover/two-cut-off-hosts-vouched-for-each-other.md)
 
@@ -167,6 +174,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A sweep that was behind silenced every VM of its host](storage/sweep-holds-every-vm.md)
 - [After a restart on a full XFS, a store could not use its reserve](storage/a-restart-on-a-full-xfs-lost-the-reserve.md)
 - [An unmounted volume kept its old store](storage/an-unmounted-volume-kept-its-old-store.md)
+- [Deleting the room for a start took the disk out of service](storage/deleting-the-room-for-a-start-failed-the-disk.md)
 - [Mended damage returned at the next start](storage/mended-damage-returned-at-the-next-start.md)
 - [One bad page disowned a replica](storage/one-bad-page-disowned-a-replica.md)
 - [One hung block took all of the store's readers](storage/one-hung-block-took-every-reader.md)
@@ -182,6 +190,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Rebuilds, restores, exports and imports
 
+- [`--replace` gave wrong reasons, or did nothing](recovery/replace-gave-wrong-reasons-or-did-nothing.md)
+- [`vm recover` gave up a replica that was being mended](recovery/recover-gave-up-a-replica-that-was-being-mended.md)
+- [`vm recover` gave up on a passing read error](recovery/recover-gave-up-on-a-passing-read-error.md)
+- [`vm recover` refused the plan that it had just shown](recovery/recover-refused-the-plan-that-it-had-shown.md)
+- [`vm recover` waited for ever for a damaged survivor](recovery/recover-waited-for-a-damaged-survivor.md)
 - [A copy forgot the hosts that its original had given up](recovery/a-copy-forgot-the-given-up-hosts.md)
 - [A copy from before the first call was not held](recovery/a-copy-from-before-the-first-call-was-not-held.md)
 - [A copy of a copy ran with nothing to accept](recovery/second-copy-runs-unaccepted.md)
@@ -203,6 +216,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A rebuild seated a lost log](recovery/a-rebuild-seated-a-lost-log.md)
 - [A rebuild started a VM that an operator had stopped](recovery/rebuild-starts-a-stopped-vm.md)
 - [A rebuild took two stale replicas for a majority](recovery/rebuild-trusts-two-stale-replicas.md)
+- [A rebuild undid commits while the members changed](recovery/a-rebuild-undid-commits-while-members-changed.md)
 - [A recovered VM was not told of its copy](recovery/a-recovered-vm-was-not-told-of-its-copy.md)
 - [A recovery could give up more than its dry run showed](recovery/recover-can-give-up-more-than-its-dry-run.md)
 - [A replaced original took calls](recovery/a-replaced-original-took-calls.md)
@@ -223,16 +237,12 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Given-up hosts went on paying by HTTPS](recovery/given-up-hosts-paid-by-https.md)
 - [Hosts that were given up called another VM](recovery/given-up-hosts-called-another-vm.md)
 - [Replicas that returned after a rebuild were ignored](recovery/returning-replicas-are-ignored.md)
-- [Two lost etcd members of five could not be replaced](recovery/two-of-five-etcd-members-could-not-rejoin.md)
-- [`--replace` gave wrong reasons, or did nothing](recovery/replace-gave-wrong-reasons-or-did-nothing.md)
-- [`vm recover` gave up a replica that was being mended](recovery/recover-gave-up-a-replica-that-was-being-mended.md)
-- [`vm recover` gave up on a passing read error](recovery/recover-gave-up-on-a-passing-read-error.md)
-- [`vm recover` waited for ever for a damaged survivor](recovery/recover-waited-for-a-damaged-survivor.md)
 - [stale-write blamed a host that had just rebooted](recovery/stale-write-blamed-a-rebooted-host.md)
+- [Two lost etcd members of five could not be replaced](recovery/two-of-five-etcd-members-could-not-rejoin.md)
 
 ## The guest's kernel and services
 
-- [A Node job that ended was run again](guests/node-aborts-at-exit.md)
+- [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
 - [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
 - [A batch of requests waited for minutes](guests/a-batch-waited-for-minutes.md)
 - [A busy thread took SIGTERM](guests/a-busy-thread-took-sigterm.md)
@@ -248,6 +258,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A listing skipped files that were being replaced](guests/a-listing-skipped-replaced-files.md)
 - [A log that linked to /dev/stdout filled the disk](guests/links-to-devices.md)
 - [A long stop makes a supervisor kill its worker](guests/a-long-stop-makes-a-supervisor-kill-its-worker.md)
+- [A Node job that ended was run again](guests/node-aborts-at-exit.md)
 - [A refused malloc unmapped the program's other memory](guests/a-refused-malloc-unmapped-other-memory.md)
 - [A robust mutex in a file stayed locked for the next program](guests/robust-mutex-outlived-its-program.md)
 - [A robust mutex never reported its dead owner](guests/robust-mutex-stays-locked.md)
@@ -258,6 +269,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An awaited request was still shut out](guests/an-awaited-request-is-still-shut-out.md)
 - [An early response cut its request off](guests/an-early-response-cut-its-request-off.md)
 - [An idle service was cut too often on a busy host](guests/an-idle-service-was-cut-too-often.md)
+- [An import from 0.4.0 had no guard on memory](guests/an-import-from-0.4.0-had-no-guard.md)
 - [An upgrade ended a service with dear requests](guests/an-upgrade-ended-a-service-with-dear-requests.md)
 - [Busy VMs that called each other hung](guests/busy-vms-that-called-each-other-hung.md)
 - [Calls that did not fit kept the disk's room](guests/calls-that-do-not-fit.md)
@@ -274,34 +286,38 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Java took its children for dead](guests/java-took-its-children-for-dead.md)
 - [Large calls that waited for room ended a service](guests/waiting-calls-ended-a-service.md)
 - [Loans of places ended a service](guests/loans-ended-a-service.md)
-- [Loans of places grow slow](guests/loans-of-places-grow-slow.md)
+- [Loans of places grew slow](guests/loans-of-places-grow-slow.md)
 - [Long polls held up a service](guests/long-polls-held-up-a-service.md)
 - [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
 - [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
+- [mremap killed a program that fitted](guests/mremap-killed-a-program-that-fitted.md)
+- [mremap of a private mapping showed zeros for the file](guests/mremap-shows-zeros.md)
 - [Node's `process.memoryUsage()` threw](guests/node-could-not-read-its-memory.md)
 - [Opening /dev/stdout ignored its flags](guests/dev-stdout-ignored-its-flags.md)
 - [Ordinary programs and roots were refused](guests/ordinary-programs-refused.md)
 - [Private mappings showed stale bytes](guests/private-mappings-showed-stale-bytes.md)
+- [Repeats at a dead outlet kept their places](guests/repeats-at-a-dead-outlet-kept-their-places.md)
 - [Responses that came together ended a service](guests/responses-that-came-together-ended-a-service.md)
 - [Responses that were read late blocked further calls](guests/late-responses-blocked-calls.md)
+- [sendfile cut a copy at 64 KiB](guests/sendfile-stops-early.md)
 - [Sleeping handlers passed for long polls, and ended a service](guests/sleepers-passed-for-long-polls.md)
 - [Sockets and set-ID bits ignored users](guests/sockets-and-set-id-bits-ignored-users.md)
 - [Stores to a shared mapping were lost after a failed call](guests/stores-lost-after-a-failed-call.md)
 - [Stuck swaps lifted a service's concurrency](guests/stuck-swaps-lifted-the-concurrency.md)
 - [The kernel was loaded over a mapping](guests/the-kernel-was-loaded-over-a-mapping.md)
+- [The monotonic clock leapt after a stop](guests/the-monotonic-clock-leapt-after-a-stop.md)
 - [The monotonic clock went back to zero at a restart](guests/monotonic-clock-went-back-at-a-restart.md)
 - [The request that others waited for was shut out](guests/awaited-request-was-shut-out.md)
 - [There was no /dev/shm](guests/there-was-no-dev-shm.md)
 - [Unread bodies blocked a call back](guests/unread-bodies-blocked-a-call-back.md)
 - [Unread bodies pile up after a 202](guests/unread-bodies-pile-up-after-a-202.md)
 - [What a service had sent was dropped when it left](guests/service-leaves-early.md)
-- [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
-- [mremap killed a program that fitted](guests/mremap-killed-a-program-that-fitted.md)
-- [mremap of a private mapping showed zeros for the file](guests/mremap-shows-zeros.md)
-- [sendfile cut a copy at 64 KiB](guests/sendfile-stops-early.md)
 
 ## Restarts, jobs and rollouts
 
+- [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
+- [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
+- [`vm start` exited with 0 although the new program had failed](releases/start-hid-a-failed-restart.md)
 - [A busy service was refused a restart at a healthy bank](releases/busy-service-cannot-restart.md)
 - [A computing service was ended before it booked a payment](releases/a-computing-service-was-ended-before-it-booked.md)
 - [A copied batch returned with its root](releases/a-copied-batch-returned-with-its-root.md)
@@ -309,6 +325,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A copy that had been made was refused](releases/a-copy-that-was-made-was-refused.md)
 - [A copy within its limit was refused](releases/a-copy-within-its-limit-was-refused.md)
 - [A cut layer was filled with zeros](releases/a-cut-layer-was-filled-with-zeros.md)
+- [A dropped name came back as a hard link](releases/a-dropped-name-came-back-as-a-hard-link.md)
 - [A failed apply left two groups on different releases](releases/a-failed-apply-left-two-groups-apart.md)
 - [A failed apply ran a finished job again](releases/apply-runs-a-finished-job-again.md)
 - [A failed rehearsal passed if the old program wrote much meanwhile](releases/rehearsal-passed-on-a-lost-disk.md)
@@ -325,6 +342,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A new image moved HOME](releases/a-new-image-moved-home.md)
 - [A new root kept the old hard links](releases/a-new-root-kept-the-old-hard-links.md)
 - [A new run of an undeclared job never ran](releases/a-new-run-of-an-undeclared-job-never-ran.md)
+- [A new secret left workers down, and an earlier file was refused](releases/a-new-secret-left-workers-down.md)
 - [A new time repeated a copy, and so did age](releases/a-new-time-repeated-a-copy.md)
 - [A new time repeated a restart](releases/a-new-time-repeated-a-restart.md)
 - [A program counted as up before it was loaded](releases/program-was-up-before-it-ran.md)
@@ -337,11 +355,13 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A repeated apply passed a worker that was down](releases/a-repeated-apply-passed-a-worker-that-was-down.md)
 - [A repeated apply pruned on an untried release](releases/repeated-apply-pruned-on-an-untried-release.md)
 - [A restart beside a slow bank left payments out of the ledger](releases/restart-paid-behind-the-ledger.md)
+- [A restart from before the upgrade was made again](releases/a-restart-from-before-the-upgrade-was-made-again.md)
 - [A restart held back the call for which it was waiting](releases/a-restart-held-back-a-call-back.md)
 - [A restart paid behind a Node service's ledger](releases/node-paid-behind-its-ledger.md)
 - [A restart that changed nothing dropped the release before](releases/unchanged-restart-made-a-release.md)
 - [A restart undid what a quiet program had written](releases/restart-undid-quiet-writes.md)
 - [A restart's grace cut off the swaps of a program that had ended](releases/grace-cut-off-last-swaps.md)
+- [A restart's reused `request` hid two settings](releases/a-reused-request-hid-two-settings.md)
 - [A restored record revived a finished rollout](releases/a-restored-record-revived-a-rollout.md)
 - [A rollout blamed a release for a silent HTTPS bank](releases/a-rollout-blamed-a-release-for-a-silent-callee.md)
 - [A root parted the guest's hard link](releases/a-root-parted-the-guests-hard-link.md)
@@ -382,17 +402,19 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Going back kept a file that was only opened](releases/going-back-kept-an-opened-file.md)
 - [Going back kept an added file that was only opened](releases/going-back-kept-an-added-file.md)
 - [In a failover, a restart read its program from the operator's machine](releases/restart-read-a-local-file.md)
+- [Jobs from before the upgrade ran again](releases/jobs-from-before-the-upgrade-ran-again.md)
 - [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)
 - [Roots and copies lost times](releases/roots-and-copies-lost-times.md)
 - [Small roots cost a host gigabytes, or its commands a minute](releases/roots-that-cost-the-host.md)
 - [The old file could not take back an interrupted overwrite](releases/an-overwrite-kept-the-old-file-from-going-back.md)
-- [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
-- [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
-- [`vm start` exited with 0 although the new program had failed](releases/start-hid-a-failed-restart.md)
+- [The upgrade refused ordinary work, or restarted a VM for nothing](releases/the-upgrade-refused-ordinary-work.md)
 
 ## Operators' commands
 
-- [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
+- [`--yes=false` deleted](operations/yes-false-deleted.md)
+- [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
+- [`ok-to-stop` ignored a joining host](operations/ok-to-stop-ignored-a-joining-host.md)
+- [`vm set` exited with 4 after a change](operations/vm-set-exited-4-after-a-change.md)
 - [A blocked standard error kept keeld from ending](operations/blocked-standard-error-kept-keeld-alive.md)
 - [A change that had been answered was made again](operations/an-answered-change-was-made-again.md)
 - [A closed terminal kept a host uncordoned](operations/a-closed-terminal-kept-a-host-uncordoned.md)
@@ -407,6 +429,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A host without the record skipped the guard of a delete](operations/a-host-without-the-record-skipped-the-guard-of-a-delete.md)
 - [A late change undid later ones](operations/a-late-change-undid-later-ones.md)
 - [A lost disk raised no alert](operations/no-alert-for-a-lost-disk.md)
+- [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
 - [A renewal overwrote the hosts' settings](operations/a-renewal-overwrote-the-hosts-settings.md)
 - [A repeated change was answered wrongly](operations/a-repeated-change-was-answered-wrongly.md)
 - [A restart ended a cordon](operations/a-restart-ended-a-cordon.md)
@@ -428,20 +451,15 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Encrypting a machine uncordoned it](operations/encrypting-a-machine-uncordons-it.md)
 - [Lost output passed for success](operations/lost-output-passed-for-success.md)
 - [Nobody was paged when all of a VM's hosts were down](operations/nobody-was-paged-for-dead-hosts.md)
-- [One SIGTERM to the process group counted as two](operations/one-sigterm-counted-as-two.md)
 - [One of two etcd members that rejoined at once never came up](operations/two-members-rejoined-at-once.md)
+- [One SIGTERM to the process group counted as two](operations/one-sigterm-counted-as-two.md)
 - [Running sites were called down](operations/a-complaining-site-was-called-down.md)
 - [The installed manual had broken links](operations/the-installed-manual-had-broken-links.md)
 - [The tests needed a program that nothing installed](operations/the-tests-needed-faketime.md)
 - [Two hosts that were cut off hid a VM's state](operations/two-cut-off-hosts-hid-a-vms-state.md)
-- [`--yes=false` deleted](operations/yes-false-deleted.md)
-- [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
-- [`ok-to-stop` ignored a joining host](operations/ok-to-stop-ignored-a-joining-host.md)
-- [`vm set` exited with 4 after a change](operations/vm-set-exited-4-after-a-change.md)
 
 ## Certificates, secrets and the audit trail
 
-- [A VM that was made anew lost its hostname's client CA](security/a-recreated-vm-lost-its-client-ca.md)
 - [A gate whose own certificate was revoked learnt no more](security/gate-shut-itself-out.md)
 - [A host that returned served a revoked certificate](security/returning-host-serves-the-revoked.md)
 - [A host went on showing its old certificate, and took another host's](security/old-ticket-after-reload.md)
@@ -452,6 +470,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A revocation trusted a silent older host](security/a-revocation-trusted-a-silent-older-host.md)
 - [A revoked host's key worked at etcd and the bank](security/revoked-keys-at-etcd-and-the-bank.md)
 - [A revoked payment was made as a cut healed](security/a-revoked-payment-was-made-as-a-cut-healed.md)
+- [A VM that was made anew lost its hostname's client CA](security/a-recreated-vm-lost-its-client-ca.md)
 - [An old bank takes a revoked key](security/an-old-bank-takes-a-revoked-key.md)
 - [An older primary paid for a revoked client](security/an-older-primary-paid-for-a-revoked-client.md)
 - [An outlet's certificate could expire with no alert](security/an-outlets-certificate-expired-unannounced.md)
@@ -467,6 +486,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Many secrets stalled a host](security/many-secrets-stalled-a-host.md)
 - [Nothing warned of the gateway's expiring certificate](security/the-gateways-certificate-expired-unannounced.md)
 - [One damaged copy of the audit trail hid actions](security/a-damaged-copy-hid-audited-actions.md)
+- [Repair spread a damaged copy of the audit trail](security/repair-spread-a-damaged-copy-of-the-trail.md)
 - [Repeating a replacement of the authority cut the hosts off](security/repeating-a-replacement-of-the-authority-cut-hosts-off.md)
 - [Repeats of one key stalled a host](security/repeats-of-one-key-stalled-a-host.md)
 - [Replacing the authority needed the key that had just been revoked](security/replacing-the-authority-needed-the-revoked-key.md)
@@ -479,6 +499,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Upgrades and mixed versions
 
+- [A cluster at level 7 imported keys of level 8](upgrades/a-cluster-at-level-7-imported-keys-of-level-8.md)
 - [A host of 0.2.0 ran a program on the wrong files](upgrades/old-host-ran-mixed-files.md)
 - [A host of 0.3.0 misses a commit that two disks have lost](upgrades/an-older-host-misses-a-lost-commit.md)
 - [A kernel of 0.2.0 answers 200 for a swap that was not made](upgrades/old-kernel-vouches-for-another-swap.md)
@@ -489,18 +510,23 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An older host said that no force was needed](upgrades/an-older-host-said-that-no-force-was-needed.md)
 - [An older survivor said that no force was needed](upgrades/an-older-survivor-said-that-no-force-was-needed.md)
 - [Below level 5, one restart started its program twice](upgrades/restart-ran-twice-below-level-5.md)
+- [Records of calls that 0.5.0 wrote were misread](upgrades/old-records-of-calls-had-no-effect-field.md)
 - [The runbook's upgrade left the operator's command behind](upgrades/old-command-after-the-upgrade.md)
 
 ## Calls to HTTPS services and other VMs
 
+- [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
+- [A 201 was forgotten if its response stalled](calls/a-stalled-201-was-forgotten.md)
 - [A 302 that was cut short allows not-sent](calls/a-cut-302-allows-not-sent.md)
 - [A 303 after a payment ended as the kernel's 404](calls/a-redirect-ended-as-a-404.md)
 - [A busy service had all its calls refused](calls/a-busy-service-had-all-calls-refused.md)
 - [A call in doubt left the owed list unread](calls/a-call-in-doubt-left-the-owed-list.md)
 - [A call on the owed list lost its key](calls/an-owed-call-lost-its-key.md)
 - [A called VM's 4xx freed its key](calls/a-called-vms-4xx-freed-its-key.md)
+- [A client that followed a 307 got 422](calls/a-followed-redirect-got-422.md)
 - [A held retry outlived its key](calls/a-held-retry-outlived-its-key.md)
 - [A key was forgotten after 1,024 later calls](calls/a-key-was-forgotten-after-1024-calls.md)
+- [A move forgot that calls go one at a time](calls/a-move-forgot-the-pause-after-a-5xx.md)
 - [A paid call was listed only by its refused try](calls/a-read-entry-showed-the-refused-try.md)
 - [A proxy's 5xx freed a payment's key](calls/a-proxys-5xx-freed-the-key.md)
 - [A quoted credential reached the guest](calls/a-quoted-credential-reached-the-guest.md)
@@ -519,12 +545,17 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Keel's own key was no UUID](calls/keels-key-was-no-uuid.md)
 - [Placement did not count the tables of calls](calls/placement-did-not-count-the-tables.md)
 - [The owed list kept a call's old outcome](calls/the-owed-list-kept-old-outcomes.md)
+- [The retry of a paid key got `not-sent`](calls/a-paid-key-was-called-not-sent.md)
 - [Unread responses were dropped](calls/unread-responses-were-dropped.md)
-- [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
+- [Uploads at a silent outlet held up another](calls/uploads-at-a-silent-outlet-held-up-another.md)
 
 ## Backups
 
-- [A VM began before it was made](backups/a-vm-began-before-it-was-made.md)
+- [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
+- [`prune --deleted` kept the original of a lost cluster for ever](backups/prune-kept-the-original-of-a-lost-cluster.md)
+- [`prune` dropped a VM that had come back](backups/prune-dropped-a-vm-that-came-back.md)
+- [`prune` said "dropped" while every byte stayed](backups/prune-said-dropped-of-versions-that-stayed.md)
+- [`verify` checked another store](backups/verify-checked-another-store.md)
 - [A clock that was a little fast misdated objects](backups/a-clock-a-little-fast-misdated-objects.md)
 - [A damaged newest object left no advice](backups/a-damaged-newest-object-left-no-advice.md)
 - [A host started without its share](backups/a-host-started-without-its-share.md)
@@ -539,6 +570,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A sender that was cut off undid a deletion](backups/a-cut-off-sender-undid-a-deletion.md)
 - [A slow clock dropped history while another host was down](backups/a-slow-clock-won-while-a-host-was-down.md)
 - [A store below a mount point had no guard](backups/a-store-below-a-mount-point-had-no-guard.md)
+- [A VM began before it was made](backups/a-vm-began-before-it-was-made.md)
 - [A wrong clock dropped history, and hid the lag](backups/a-wrong-clock-dropped-history.md)
 - [Deleting held copies moved their original's time of deletion](backups/held-copies-moved-a-deletion.md)
 - [Hosts believed the store](backups/hosts-believed-the-store.md)
@@ -546,7 +578,3 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Passing errors failed restores and bases, and a stalled sender stayed too long](backups/passing-errors-and-a-stalled-sender.md)
 - [Two clocks had no third](backups/two-clocks-had-no-third.md)
 - [Two lost disks called for a base](backups/two-lost-disks-called-for-a-base.md)
-- [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
-- [`prune` dropped a VM that had come back](backups/prune-dropped-a-vm-that-came-back.md)
-- [`prune` said "dropped" while every byte stayed](backups/prune-said-dropped-of-versions-that-stayed.md)
-- [`verify` checked another store](backups/verify-checked-another-store.md)
