@@ -8,6 +8,7 @@ import tarfile
 import pytest
 
 from harness import BUILD
+from open_bugs import open_bug
 from test_apply import REFUSED, c, declare, refusal  # noqa: F401
 from test_restart import keel
 
@@ -192,3 +193,16 @@ def test_what_may_be_a_running_batch_gets_a_new_secret_only_with_a_kind(c, job, 
     assert (code, vm["state"], vm["swaps_issued"]) == (REFUSED, "running", 1) and "may be a batch" in message
     c.keel("apply", file("second-token", kind="worker"), yes=True, watch=0)
     c.wait_for_vm("job", lambda vm: (vm["state"], vm["swaps_issued"]) == ("running", 2))
+
+
+@open_bug("an undeclared batch that has had a client passes for a worker, and pays again", race=True)
+def test_a_new_secret_does_not_repeat_a_running_batch_that_has_had_a_client(c, job, tmp_path):  # noqa: F811
+    file = job(args=["swap=alice", "save-on-term"], disk=8, secrets={"TOKEN": "token"})
+    (tmp_path / "token").write_text("first-token")
+    c.keel("apply", file, watch=0)
+    c.send("job", "count")  # It answers only once it has paid.
+    (tmp_path / "token").write_text("second-token")
+    done = keel(c, "apply", file, "--yes", "--watch", 0)
+    assert done.returncode in (0, REFUSED), done.stderr
+    c.send("job", "count")
+    assert c.vm("job")["swaps_issued"] == 1

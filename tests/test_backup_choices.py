@@ -2,12 +2,14 @@
 
 import shutil
 import subprocess
+from contextlib import suppress
 from datetime import datetime, timezone
 
 import pytest
 
 from backup_store import Store, await_backups
 from harness import wait_for
+from open_bugs import open_bug
 from test_backup_stores import books_in
 from test_backups import FAILED, REFUSED, create, objects, pay_and_back_up
 from test_data_dir import restart_with
@@ -137,6 +139,22 @@ def test_a_prune_drops_an_original_of_a_lost_cluster_once_its_copy_is_deleted(c,
     assert objects(store, original)
     new.keel("vm", "delete", "teller")
     wait_for(lambda: all(vm["deleted"] for vm in store.run("list")["vms"]), "the marks of both", 15)
+    new.dev("kill", *new.hosts)  # A later host's mark would move the time.
+    store.run("prune", "teller", before=datetime.now(timezone.utc).isoformat(), deleted=True)
+    assert not objects(store, original)
+
+
+@open_bug("a copy's deletion marks only the originals that had its name")
+def test_a_prune_drops_such_an_original_if_its_copy_had_another_name(c, store, start_cluster):
+    original = create(c, "teller")
+    pay_and_back_up(c, "teller", 1)
+    new = successor_of(c, start_cluster)
+    store.run("restore", "teller", "--suffix=-2", into=new, replace=True, start=True)
+    await_backups(new, "teller-2")
+    new.keel("vm", "delete", "teller-2")
+    wait_for(lambda: any(vm["deleted"] for vm in store.run("list")["vms"]), "the first mark")
+    with suppress(TimeoutError):
+        wait_for(lambda: all(vm["deleted"] for vm in store.run("list")["vms"]), "the marks of both", 5)
     new.dev("kill", *new.hosts)  # A later host's mark would move the time.
     store.run("prune", "teller", before=datetime.now(timezone.utc).isoformat(), deleted=True)
     assert not objects(store, original)

@@ -39,6 +39,16 @@ def pause(c):
     c.dev("heal")
 
 
+@contextmanager
+def crash(c):
+    """A backup dies with the primary, so the VM is paused."""
+    primary = c.vm("vm")["primary"]
+    hosts = primary, next(host for host in c.hosts if host != primary)
+    c.dev("kill", *hosts)
+    yield
+    c.dev("restart", *hosts)
+
+
 def transfer_across(standstill, c, root, *arguments):
     with stalled_bank(c):
         c.keel("vm", "create", "vm", "--root", root, "--memory", 128, "--http", 8080, "--up-after", 0,
@@ -60,6 +70,12 @@ def test_a_supervisor_does_not_kill_its_worker_for_one(start_cluster, root, stan
 @open_bug("a supervisor that goes by the wall clock kills its worker after a long stop")
 def test_nor_does_one_that_goes_by_the_wall_clock(steady_cluster, root):
     assert "credited" in transfer_across(stop, steady_cluster, root, "time", 0.1)
+
+
+@open_bug("after its primary's crash, the monotonic clock counts the rest of a guest's sleep", race=True)
+def test_nor_does_one_that_slept_as_its_primary_crashed(start_cluster, root):
+    c = start_cluster(hosts=3, racks=3, lease_members=1)
+    assert "credited" in transfer_across(crash, c, root, "monotonic", 60)
 
 
 @pytest.mark.parametrize("ways", [

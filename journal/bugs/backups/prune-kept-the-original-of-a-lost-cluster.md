@@ -10,4 +10,5 @@
 
 **Cost.** None. An original stays unmarked if its copy has another name, or was accepted by 0.5.0.
 
-**Test.** `test_a_prune_drops_an_original_of_a_lost_cluster_once_its_copy_is_deleted`.
+**Tests.** `test_a_prune_drops_an_original_of_a_lost_cluster_once_its_copy_is_deleted`.
+`test_a_prune_drops_such_an_original_if_its_copy_had_another_name` is an expected failure.

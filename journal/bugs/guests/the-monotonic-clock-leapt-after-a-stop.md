@@ -18,4 +18,4 @@ A supervisor that compares two readings of the wall clock still kills its worker
 **Cost.** This changes what the manual promised. A relative sleep ends later by the length of a stop, and a program that measures real time must use `CLOCK_BOOTTIME` or the wall clock.
 A program with an older kernel keeps the old behaviour until it restarts.
 
-**Tests.** tests/test_standstills.py, in which one shows what remains.
+**Tests.** tests/test_standstills.py. Two expected failures show what remains: `test_nor_does_one_that_goes_by_the_wall_clock` and `test_nor_does_one_that_slept_as_its_primary_crashed`.

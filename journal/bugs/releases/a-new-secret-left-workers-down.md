@@ -11,4 +11,4 @@ the plan asks for a `kind` before it stops anything.
 
 **Cost.** An undeclared worker that only makes swaps needs its `kind` for a new secret. An undeclared batch that has had a client, and is still running, counts as a worker, as it did in 0.5.0.
 
-**Tests.** The last three of tests/test_apply_jobs.py.
+**Tests.** The last four of tests/test_apply_jobs.py. `test_a_new_secret_does_not_repeat_a_running_batch_that_has_had_a_client` is an expected failure: that batch pays twice.

@@ -13,3 +13,4 @@ No answer rests on that wait. A hand-over passes over a damaged copy if another 
 **Cost.** 30 bytes a line. In files of earlier releases only zeroed blocks show, so a changed letter there can still be copied and win the vote. Nothing in such a file tells which copy is right.
 
 **Tests.** `test_a_lost_copy_is_not_made_again_from_a_damaged_one` and `test_hosts_that_leave_together_hand_over_a_sound_copy`.
+tests/upgrade/test_old_audit.py is an expected failure, with a file of 0.5.0.

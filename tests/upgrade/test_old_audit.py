@@ -1,0 +1,36 @@
+"""Audit files that an earlier release wrote, whose lines have no sums."""
+
+from harness import wait_for
+from open_bugs import open_bug
+from test_audit import folder_of, misspell, trail
+from upgrade.servers import H1, HOSTS
+from upgrade.test_old_applies import released
+from upgrade.test_old_roots import upgrade_together
+from upgrade.test_rolling import site  # noqa: F401
+
+
+@open_bug("repair copies a changed letter in an old audit file, which outvotes the sound copy", race=True)
+@released("0.5.0")
+def test_a_repair_does_not_let_a_changed_letter_outvote_the_sound_copy(site):  # noqa: F811
+    c = site.cluster
+    assert c.call("POST", f"/v1/hosts/{H1}/uncordon", via=[H1]).status == 200
+    sound = wait_for(lambda: [path for path in folder_of(c, H1).glob("*.jsonl")
+                              if b"result_of" in path.read_bytes()], "the action's result")[0]
+
+    def other_copies():
+        paths = (folder_of(c, host) / sound.name for host in HOSTS if host != H1)
+        return [path for path in paths if path.exists() and path.stat().st_size == sound.stat().st_size]
+
+    wait_for(lambda: len(other_copies()) >= 2, "its copies")
+    upgrade_together(site)
+    actions = trail(c, all=True)
+    site.crash(H1)  # So only the damaged copy is left to repair from.
+    damaged, *lost = wait_for(other_copies, "its copies")
+    misspell(damaged)
+    for copy in lost:
+        copy.unlink()
+    wait_for(lambda: len(other_copies()) >= 2, "a new copy", 120)
+    site.start(H1)
+    assert site.await_start(H1)
+    wait_for(lambda: c.get("/v1/status")["hosts"]["up"] == len(HOSTS), "every host")
+    assert trail(c, all=True) == actions
