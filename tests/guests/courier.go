@@ -1,7 +1,7 @@
 // A request to /OUTLET/REST becomes a call of /REST at that outlet, with the same body. One to / is answered
 // at once. With ?lock, the request first takes the service's one lock. With ?pass, so does the next in the chain.
 // With ?pause, each in the chain first waits for two seconds. With ?mib=N, each holds so much memory.
-// With ?last, only the last takes the lock.
+// With ?last, only the last takes the lock. With ?gate, none calls until a request with ?open has come.
 package main
 
 import (
@@ -18,6 +18,7 @@ import (
 )
 
 var books sync.Mutex
+var gate = make(chan bool)
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -44,9 +45,15 @@ func carry(w http.ResponseWriter, r *http.Request) {
 		books.Lock()
 		defer books.Unlock()
 	}
+	if r.URL.Query().Has("open") {
+		close(gate)
+	}
 	if r.URL.Path == "/" {
 		fmt.Fprint(w, len(body), " delivered")
 		return
+	}
+	if r.URL.Query().Has("gate") {
+		<-gate
 	}
 	next := os.Getenv("KEEL_OUTLET_URL") + r.URL.Path
 	if r.URL.Query().Has("pass") {

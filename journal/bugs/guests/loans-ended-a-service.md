@@ -8,7 +8,7 @@
 
 **Fix.** The first fix slowed the loans down, so a caller that was slow enough still ended the service. To stop them would hang a caller whose handlers wait for a lock
 that one of those requests would free. So loans go on, but a borrower that calls in its turn gives up its place. While more requests are open than the manual asks memory for,
-it gets its answer only as places and memory allow. Such loans must also leave half of the memory free, or one request's share if the ring is shown to need them.
+it gets its answer only as places and memory allow. Such loans must also leave half of the memory free, or one request's share if the ring is shown to need them or [has long stood still](locks-in-both-vms-hung-a-ring.md).
 
 **Cost.** In a crowded service an answer can wait at the host, as if the callee were slower.
 

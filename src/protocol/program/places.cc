@@ -23,6 +23,14 @@ constexpr uint64_t kFewestLoans = 3;
 constexpr uint64_t kGuardedMemory = 8 * MiB;
 constexpr Duration kGuardedWait = 30s;
 
+// Locks can hide which call a ring waits for, so in the end each that fits must get in. Slow handlers look
+// the same, and may yet take their memory. So each further loan of this kind takes a longer standstill.
+bool is_last_resort(const Places& places, const Demand& demand, const Plea& plea) {
+  const uint64_t beyond = demand.all.requests - std::min(demand.all.requests, places.with_loans() + 1);
+  return plea.need != Need::none &&
+         plea.standstill >= kLongStandstill + static_cast<int64_t>(beyond) * kStandstill;
+}
+
 }  // namespace
 
 uint32_t declared_concurrency(const DeviceState& state) {
@@ -102,7 +110,9 @@ uint64_t Places::with_loans() const { return count() + std::max(count(), kFewest
 
 // Loans go one at a time, so that the free memory shows what the last one took.
 bool Places::lend(const Demand& demand, const Plea& plea) const {
-  return untaken == 0 && earns_loan(demand, plea) && has_memory_to_lend(demand, plea.need);
+  if (untaken > 0) return false;
+  if (is_last_resort(*this, demand, plea) && has_memory_to_lend(demand, Need::knot)) return true;
+  return earns_loan(demand, plea) && has_memory_to_lend(demand, plea.need);
 }
 
 bool Places::earns_loan(const Demand& demand, const Plea& plea) const {

@@ -78,11 +78,25 @@ TEST(PlacesTest, ALoanNeedsAsMuchMemoryAsTheOpenRequestsMayHaveTakenEach) {
   EXPECT_TRUE(places.lend({.all = {4}, .own = {2}}, {Need::possible, 3}));
 }
 
-TEST(PlacesTest, ACallBackWaitsForNoStandstillAndAGuessNeverPassesTheLimit) {
+TEST(PlacesTest, ACallBackWaitsForNoStandstillWithinTheLimit) {
   const Places places{2, 64 * MiB, 50 * MiB};
   const Demand twentieth{.all = {20}, .own = {18}};
   EXPECT_TRUE(places.lend(twentieth, {Need::call_back, 2, 4}));
   EXPECT_FALSE(places.lend(twentieth, {Need::call_back, 2, 5}));
+}
+
+TEST(PlacesTest, AGuessPassesTheLimitOnlyAfterEverLongerStandstillsAndIfItFits) {
+  Places places{2, 64 * MiB, 50 * MiB};
+  const Demand sixth{.all = {6}, .own = {4}};
+  const Demand twentieth{.all = {20}, .own = {18}};
+  EXPECT_FALSE(places.lend(sixth, {Need::possible, 0, 5, 5s - 1ms}));
+  EXPECT_TRUE(places.lend(sixth, {Need::possible, 0, 5, 5s}));
+  EXPECT_FALSE(places.lend(twentieth, {Need::possible, 2, 5, 19s - 1ms}));
+  EXPECT_TRUE(places.lend(twentieth, {Need::possible, 2, 5, 19s}));
+  EXPECT_FALSE(places.lend(twentieth, {Need::none, 2, 5, 1h}));
+  places.free_bytes = 20 * MiB;
+  EXPECT_TRUE(places.lend(twentieth, {Need::possible, 2, 5, 19s}));
+  places.free_bytes = 12 * MiB;
   EXPECT_FALSE(places.lend(twentieth, {Need::possible, 2, 5, 1h}));
 }
 
