@@ -15,6 +15,8 @@ from faulty_bucket import bucket_for
 from harness import BUILD, wait_for
 from test_backups import FAILED, create, objects, pay_and_back_up
 from test_data_dir import in_mounts_of, restart_with_mounts
+from test_old_lease_store import wait_until_status_says_why
+from test_restart import keel
 
 
 @pytest.fixture
@@ -182,6 +184,39 @@ def test_a_vm_whose_hosts_all_lack_the_share_says_so_and_is_sent_once_they_have_
     pay_and_back_up(c, "teller", 1)
     assert not list(point.glob("teller.*"))
     assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 1"
+
+
+def test_hosts_may_mount_one_share_at_different_depths(start_cluster):
+    c = start_cluster(hosts=4, racks=4, lease_members=1, backups=True)
+    point, share = c.directory / "backups", c.directory / "share"
+    (share / "keel").mkdir(parents=True)
+    (point / "keel").mkdir()
+    for config in c.directory.glob("servers/*/keeld.toml"):
+        config.write_text(config.read_text().replace(f'{point}"', f'{point}/keel"'))
+    restart_with_mounts(c, "h4", f"mount --bind {share}/keel {point}/keel")
+    for host in ("h1", "h2", "h3"):
+        restart_with_mounts(c, host, f"mount --bind {share} {point}")
+    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
+    wait_for(lambda: list(share.glob("keel/teller.*/9*")), "a base")
+
+
+def test_nothing_goes_into_a_bare_folder_after_the_lease_store_has_forgotten_the_mount(start_cluster):
+    c = start_cluster(hosts=4, racks=4, lease_members=1, backups=True)
+    point, share = c.directory / "backups", c.directory / "share"
+    share.mkdir()
+    snapshot = c.dev("snapshot", "lease-store")["snapshot"]
+    restart_with_mounts(c, "h4", f"mount --bind {share} {point}")
+    guest = {"program": BUILD / "guests/bookkeeper", "memory": 8, "disk": 1}
+    c.keel("vm", "create", "first", hosts="h4,h1,h2", **guest)
+    await_backups(c, "first")
+    c.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
+    c.dev("restart", "lease-store")
+    wait_until_status_says_why(c, "h1")
+    pay_and_back_up(c, "first", 1)
+    wait_for(lambda: keel(c, "lease-store", "rebuild").returncode == 0, "a rebuild")
+    c.keel("vm", "create", "teller", hosts="h1,h2,h3", **guest)
+    c.wait_for_vm("teller", lambda vm: list(point.iterdir()) or "lacks the mount" in str(vm["backup"]))
+    assert not list(point.iterdir())
 
 
 def test_the_machine_that_serves_the_share_needs_no_mount(start_cluster):

@@ -1,8 +1,8 @@
 // Tells the bare folder of a share that this host has never had mounted from a store that is still empty.
 //
 // Nothing in the folder can, so each host notes its folder's mount in the lease store. A folder with no
-// backup in it is bare if another host has a closer mount at the same path. One that has a backup needs no
-// mount, as on the machine that serves the share.
+// backup in it is bare if another host has another folder at that path, by a closer mount. One that has a
+// backup needs no mount, as on the machine that serves the share.
 #pragma once
 
 #include "backup/object_store.h"
@@ -16,6 +16,7 @@ class BackupShare {
   struct Sight {
     std::string folder;
     size_t below_mount = 0;  // How many folders deep.
+    uint64_t inode = 0;      // Hosts may mount one share at different depths.
     bool used = false;
   };
 
@@ -33,7 +34,6 @@ class BackupShare {
   std::string why_bare(const Sight& sight) const;
 
   const Services& services_;
-  Entry own_;
   std::optional<std::vector<Entry>> notes_;  // As last listed.
   Lifetime lifetime_;
 };
