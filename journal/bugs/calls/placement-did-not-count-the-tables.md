@@ -15,3 +15,4 @@ A host that an operator has overfilled with `--hosts` is left alone.
 **Cost, and what is left.** Those copies. Nothing moves if no neighbour has room, and primaries stay. Tables count as empty while their VM has no primary. A host whose disk is full takes no replica in any case.
 
 **Tests.** `Placer.CountsWhatAVmsTablesTake` and `PlannerTest.JustEnoughReplicasLeaveAHostThatTablesHaveOutgrown`.
+tests/test_open_placement.py is an expected failure: a VM keeps 114 MiB of awaited replies on hosts with a capacity of 96 MiB.
