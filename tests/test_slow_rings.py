@@ -1,0 +1,50 @@
+"""A slow request neither stops a ring of calls nor gets one of its calls refused."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
+
+import pytest
+
+from open_bugs import open_bug
+from test_call_cycles import Ring
+from test_http_outlets import c  # noqa: F401
+from test_languages import GO, SOURCES, output
+from test_open_services import reply_to
+from test_services import parsed
+
+
+@pytest.fixture(scope="module")
+def dawdler(tmp_path_factory):
+    path = tmp_path_factory.mktemp("go") / "dawdler"
+    output(GO, "build", "-o", path, SOURCES / "dawdler.go")
+    return path
+
+
+@pytest.mark.parametrize("hops, clients, rounds", [
+    pytest.param(16, 1, 1, id="deep"),
+    pytest.param(5, 24, 20, id="busy", marks=open_bug("a ring crawls beside a long request", race=True))])
+def test_calls_go_round_beside_a_long_request_and_a_cache(c, dawdler, hops, clients, rounds):  # noqa: F811
+    vms = Ring(c, dawdler, 2, "--memory", 128, "--concurrency", 4).vms
+    for vm in vms:
+        assert reply_to(c, vm, "cache/1", path="/cache?n=64", timeout=30).status == 200
+        assert reply_to(c, vm, "poller/1", path=f"/slow?n={int(time.time()) + 3600}", timeout=1) is None
+    deadline = time.monotonic() + 45
+
+    def client(me):
+        path = "".join(f"/{vms[(me + hop + 1) % 2]}" for hop in range(hops)) + "/"
+        for number in range(1, rounds + 1):
+            assert (left := deadline - time.monotonic()) > 0
+            reply = reply_to(c, vms[me % 2], f"client{me}/{number}", path=path, timeout=left)
+            assert reply and parsed(reply.body).status == 200
+
+    with ThreadPoolExecutor(clients) as pool:
+        list(pool.map(client, range(clients)))
+
+
+@open_bug("a ring whose handlers are only slow gets 503 not-sent", race=True)
+def test_a_slow_handler_causes_no_refusal(c, dawdler):  # noqa: F811
+    front, store = Ring(c, dawdler, 2, "--memory", 512, "--concurrency", 4).vms
+    question = f"/{store}/{front}/slow?n={int(time.time()) + 25}"
+    reply = reply_to(c, front, "batch/1", timeout=70, path="/batch?" + urlencode({"n": 40, "path": question}))
+    assert reply and parsed(reply.body).body == b"map[200:40]"
