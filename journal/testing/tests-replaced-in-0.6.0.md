@@ -44,3 +44,20 @@ Testers (models) read these too. Those that they found weaker were made strict a
 | The start on a full volume | It runs on real XFS, and is skipped where no loop device can be mounted | The fake disk has no XFS |
 
 No second reader has seen one edit. The independent check of transfers declares its ledger's 429 in `no_effect_statuses`, since a called VM's 4xx no longer frees a key. Without that its callers retry for ever.
+
+## The last edits
+Their authors listed these as weaker, or as expecting something else.
+
+| Test | What changed | Why |
+|---|---|---|
+| Two tests each in tests/test_quorum.py, tests/test_sick_hosts.py and tests/test_calls.py | They expected `paused` where the primary and a second host are silent, and now expect `unknown` | Those two may run the VM beyond a cut |
+| `ViewsTest.AHostThatMayBeCutOffOrRemovedNeedsAMajorityToCallAVmPaused` | It expects `unknown`, and `paused` once a host is lost | The same |
+| `ViewsTest.ADeposedHolderIsNotShownAsRunningIt`, `ViewsTest.AnEarlierVmOfTheSameNameIsLeftOut` | One more host answers. They still expect `paused` | The same |
+| `test_a_service_is_not_ended_unnoticed_between_the_swaps_of_a_transfer` | The bank is stalled during its forced restart. The assertions are the same | A kill once fell between two transfers, and left nothing unbooked |
+| `/convert` in the guest of tests/test_slow_reads.py | It repeats a read that gets a 5xx | No reason was recorded |
+| `Resume.AThreadsTurnMayHaveEndedBeforeTheHostBooted` | It resumes as below level 8. A new test has level 8 | Only there does the clock still count its ten years |
+| `Release.ARootMustSayWhatBecomesOfAHardLinkThatEitherMayHaveMade` | It expects a refusal, and replaces an expected failure that asked for the link to be parted | Nothing tells who made the link |
+| `SicknessUnderControl.ARepairIsNotLateForAChangeOfController` | It replaces `NotYetARepairDoesNotWaitForAnotherController` with the same deadlines, but no longer asks that the controller stay | `AControllerCutFromAPrimaryMakesWay` forbids that |
+| The unit tests of places | A standstill takes 1 s again, and "no calls" is `Need::none` | Loans now go by what a ring waits for |
+| The simulator's audit | It checks no reply on the wire for a `Submitted` with `is_at_hand`. What the client gets is still checked | That message carries none |
+| Tests that use `keel-bank behave --reply-ms` | It also delays an open under the stream's own token | Hosts now ask again, and would get every answer in 0.4 s |
