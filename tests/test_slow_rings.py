@@ -23,7 +23,7 @@ def dawdler(tmp_path_factory):
 
 @pytest.mark.parametrize("hops, clients, rounds", [
     pytest.param(16, 1, 1, id="deep"),
-    pytest.param(5, 24, 20, id="busy", marks=open_bug("a ring crawls beside a long request", race=True))])
+    pytest.param(5, 24, 20, id="busy")])
 def test_calls_go_round_beside_a_long_request_and_a_cache(c, dawdler, hops, clients, rounds):  # noqa: F811
     vms = Ring(c, dawdler, 2, "--memory", 128, "--concurrency", 4).vms
     for vm in vms:

@@ -6,11 +6,12 @@
 
 **Cause.** A loan to a crowded service needs half of its memory free, unless nothing in the ring is at work. The poll is at work.
 
-**Fix.** In part. [The last resort](locks-in-both-vms-hung-a-ring.md) lets such calls in, so a chain of 16 ends in about 20 s.
+**Fix.** The reserve is half of what was free when the service last had no request, and at least one request's share.
+[The last resort](locks-in-both-vms-hung-a-ring.md) alone was not enough: each such loan takes 5 s or more, so a busy ring took minutes.
 
-**Cost.** That of the last resort.
+**Cost.** A service that keeps much memory has a smaller reserve to [let its waiting requests finish](loans-ended-a-service.md).
 
-**What is left.** Each such loan takes 5 s or more, so a busy ring takes minutes. A smaller reserve, such as half of what is free at rest, has not been tried.
-The reserve is what [lets the waiting requests finish](loans-ended-a-service.md).
+**What is left.** A cache counts as the requests' memory until the service has once had no request. Until then a ring still has only the last resort.
+This is from reading the code.
 
-**Test.** `test_calls_go_round_beside_a_long_request_and_a_cache`. Its case `busy` is expected to fail.
+**Test.** `test_calls_go_round_beside_a_long_request_and_a_cache`.

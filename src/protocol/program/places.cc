@@ -137,8 +137,9 @@ bool Places::has_memory_to_lend(const Demand& demand, Need need) const {
   // The call would otherwise be refused, so what the program keeps for itself must not count.
   if (need == Need::knot)
     each = std::min(each, std::max(share(), (used - std::min(used, used_at_rest)) / open));
-  // Requests that wait must leave enough for them to finish.
-  if (is_crowded(open + 1)) each = std::max(each, need == Need::knot ? share() : memory_bytes / 2);
+  // Requests that wait must leave enough for them to finish: half of what the program leaves to requests.
+  const uint64_t reserve = (memory_bytes - std::min(used, used_at_rest)) / 2;
+  if (is_crowded(open + 1)) each = std::max({each, share(), need == Need::knot ? 0 : reserve});
   return each + kRequestBytes + 2 * demand.size <= free_bytes;
 }
 
