@@ -6,7 +6,6 @@ from urllib.parse import urlencode
 
 import pytest
 
-from open_bugs import open_bug
 from test_call_cycles import Ring
 from test_http_outlets import c  # noqa: F401
 from test_languages import GO, SOURCES, output
@@ -42,7 +41,6 @@ def test_calls_go_round_beside_a_long_request_and_a_cache(c, dawdler, hops, clie
         list(pool.map(client, range(clients)))
 
 
-@open_bug("a ring whose handlers are only slow gets 503 not-sent", race=True)
 def test_a_slow_handler_causes_no_refusal(c, dawdler):  # noqa: F811
     front, store = Ring(c, dawdler, 2, "--memory", 512, "--concurrency", 4).vms
     question = f"/{store}/{front}/slow?n={int(time.time()) + 25}"

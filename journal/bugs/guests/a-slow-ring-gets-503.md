@@ -7,6 +7,12 @@
 **Cause.** `WaitGraph` pairs the batch's later calls with the sleeping handlers, which were taken earlier and have made no call. Then nothing seems to be at work,
 so the holder takes the ring for one that can never go on. The refusal for lack of memory trusts the same verdict.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A call that no request is left to pair with shows that a program makes several at once. While a VM of the ring has such a call and
+more than one request, neither refusal is made. Loans go on as before.
 
-**Test.** `test_a_slow_handler_causes_no_refusal` is expected to fail.
+**Cost.** Such a ring that really can never fit now waits, as it did in 0.5.0, and gets no 503.
+
+**What is left.** A batch with no call left over, because each is paired with a sleeping handler, looks just like one long chain.
+It can still be refused if it uses up the room or the memory. This and the cost are from reading the code.
+
+**Test.** `test_a_slow_handler_causes_no_refusal`, which covers the refusal for lack of room.

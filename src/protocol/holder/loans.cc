@@ -19,6 +19,19 @@ std::string vm_of(std::string_view owner) {
   return std::string(senders::is_vm(owner) ? owner.substr(senders::kVm.size()) : "");
 }
 
+// A call that is left over shows that the program makes several at once. So those that were paired with its
+// other requests may not be theirs, and those requests may be at work.
+bool may_hide_work(const std::string& vm, const Waits& waits) {
+  const size_t paired = waits.taken.size() - WaitGraph(vm, waits, {}).at_work();
+  return waits.taken.size() > 1 && waits.calls.size() + waits.held.size() > paired;
+}
+
+// Such a knot is reason enough for a loan, but not for a refusal.
+bool is_knot_a_guess(const std::string& self, const Waits& own, const std::map<std::string, Waits>& others) {
+  return may_hide_work(self, own) ||
+         std::ranges::any_of(others, [](const auto& each) { return may_hide_work(each.first, each.second); });
+}
+
 }  // namespace
 
 Loans::Loans(Context& context, std::string self, Inbox& inbox, Calls& calls, Hooks hooks)
@@ -205,6 +218,7 @@ void Loans::lend_place(const Survey& survey, const Places& places) {
   // Meanwhile another VM of the ring may find the memory.
   if (now - knotted_since_ < kLongStandstill) return;
   knotted_since_ = now;
+  if (is_knot_a_guess(self_, waits(), cycles_.others())) return;
   const uint64_t ticket = ranked.begin()->second->ticket;
   inbox_.turn_away(ticket, std::string(kNoMemoryInRing));
   hooks_.turned_away(ticket);
@@ -245,6 +259,7 @@ void Loans::lend_room(const Survey& survey, const std::string& callee) {
                           : depth >= trail.deepest_held || standstill >= kStandstill;
   if (!is_due) return;
   held_since_ = now;
+  if (!has_room && is_knot_a_guess(self_, waits(), cycles_.others())) return;  // It would be refused.
   hooks_.deliver(as_input(Order::lend_any, number));
 }
 
