@@ -206,3 +206,35 @@ def test_a_new_secret_does_not_repeat_a_running_batch_that_has_had_a_client(c, j
     assert done.returncode in (0, REFUSED), done.stderr
     c.send("job", "count")
     assert c.vm("job")["swaps_issued"] == 1
+
+
+def swaps_after(c, file):  # noqa: F811
+    c.wait_for_vm("job", lambda vm: vm["swaps_answered"] == 1)
+    if keel(c, "apply", file, "--yes", "--watch", 0).returncode != REFUSED:
+        c.send("job", "count")  # It answers only once it has paid.
+    return c.vm("job")["swaps_issued"]
+
+
+def test_a_later_programs_client_makes_no_worker_of_a_batch(c, job):  # noqa: F811
+    batch = {"args": ["swap=jan", "save-on-term"], "disk": 8}
+    c.keel("apply", job(**batch), watch=0)
+    c.wait_for_vm("job", lambda vm: vm["swaps_answered"] == 1)
+    c.keel("apply", job(args=["say=report"], disk=8), yes=True, watch=0)
+    c.send("job", "count")
+    assert swaps_after(c, job(**batch)) == 1
+
+
+def test_an_earlier_programs_client_makes_no_worker_of_a_batch(c, job, tmp_path):  # noqa: F811
+    c.keel("apply", job(args=["say=report"], disk=8), watch=0)
+    c.send("job", "count")
+    (tmp_path / "token").write_text("first-token")
+    file = job(args=["swap=jan", "save-on-term"], disk=8, secrets={"TOKEN": "token"})
+    c.keel("apply", file, yes=True, watch=0)
+    (tmp_path / "token").write_text("second-token")
+    assert swaps_after(c, file) == 1
+
+
+@open_bug("more memory restarts an undeclared batch, which pays again", race=True)
+def test_more_memory_does_not_repeat_a_running_batch(c, job):  # noqa: F811
+    c.keel("apply", job(args=["swap=jan"], disk=8, memory=64), watch=0)
+    assert swaps_after(c, job(args=["swap=jan"], disk=8, memory=96)) == 1

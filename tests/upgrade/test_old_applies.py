@@ -175,3 +175,14 @@ def test_the_python_client_copies_into_a_vm_that_had_copies_before(site, tmp_pat
     with Client(c.profile) as client:
         client.call("PUT", "/v1/vms/w/file?path=/tuesday", b"tuesday").check()
         assert client.call("GET", "/v1/vms/w/file?path=/tuesday").body == b"tuesday"
+
+
+@released("0.5.0")
+def test_a_worker_that_is_always_restarted_goes_back(site):  # noqa: F811
+    site.keel("vm", "create", "w", "--program", STARTER, "--restart", "always", "--", "swap=a")
+    site.cluster.wait_for_vm("w", lambda vm: vm["swaps_answered"] == 1)
+    site.keel("vm", "restart", "w", "--program", STARTER, "--", "swap=b")
+    site.cluster.wait_for_vm("w", lambda vm: vm["swaps_answered"] == 2)
+    upgrade(site)
+    site.cluster.keel("vm", "restart", "w", "--back")
+    site.cluster.wait_for_vm("w", lambda vm: vm["swaps_answered"] == 3)

@@ -17,6 +17,9 @@ constexpr size_t kMostHashes = 4 * limits::kNamedRuns;  // A job has one or two.
 constexpr const char* kSeenUpTo = "seen up to";         // A key beside that of the releases.
 // Likewise, for the previous release when a host that remembers work first restarted the VM.
 constexpr const char* kReplacedUnseen = "replaced unseen";
+// No release after this one has taken a request. A VM's clients outlast the program that they asked.
+constexpr const char* kUnaskedAfter = "unasked after";
+constexpr const char* kReplacedUnasked = "replaced unasked";  // Nor had this one, at its last restart.
 // The values of the hashes.
 constexpr const char* kDone = "1";
 constexpr const char* kPerhapsDone = "?";
@@ -77,6 +80,23 @@ uint64_t number_at(const DeviceState& state, const char* key) {
                                          : decode<uint64_t>(Bytes(std::string(found->second))).value_or(0);
 }
 
+bool has_paid_unasked(const Release& release, const DeviceState& state) {
+  if (std::ranges::none_of(state.streams, [](const auto& stream) { return stream.second.issued() > 0; }))
+    return false;
+  if (!state.has_paged_clients() && state.replies.clients().size() == 0) return true;
+  if (const auto current = releases_in(state).current; !current || current->number != release.number)
+    return release.number != 0 && release.number == number_at(state, kReplacedUnasked);
+  const uint64_t last_asked = number_at(state, kUnaskedAfter);
+  return last_asked != 0 && release.number > last_asked;
+}
+
+void note_whether_asked(Journal& journal, const Release& current) {
+  const uint64_t unasked = has_paid_unasked(current, journal.state()) ? current.number : 0;
+  journal.record(device::Extension{extension::kReleases, kReplacedUnasked, encode(unasked)});
+  if (number_at(journal.state(), kUnaskedAfter) == 0)
+    journal.record(device::Extension{extension::kReleases, kUnaskedAfter, encode(current.number)});
+}
+
 // The work of every release up to this number is remembered, or kept.
 uint64_t seen_up_to(const DeviceState& state) { return number_at(state, kSeenUpTo); }
 
@@ -121,13 +141,16 @@ bool may_be_job(const Program& program) {
 bool is_same(const Release& one, const Release& other) { return does(one, work_of(other)); }
 
 bool pays_unasked(const DeviceState& state) {
-  const auto has_swaps = [](const auto& stream) { return stream.second.issued() > 0; };
-  return std::ranges::any_of(state.streams, has_swaps) && !state.has_paged_clients() &&
-         state.replies.clients().size() == 0;
+  return has_paid_unasked(releases_in(state).current.value_or(Release{}), state);
+}
+
+void note_request(Journal& journal) {
+  if (number_at(journal.state(), kUnaskedAfter) != 0)
+    journal.record(device::Extension{extension::kReleases, kUnaskedAfter, ""});
 }
 
 bool was_stopped_worker(const Release& release, const DeviceState& state) {
-  return release.in_doubt && !pays_unasked(state);
+  return release.in_doubt && !has_paid_unasked(release, state);
 }
 
 bool may_repeat(const Release& next, const Release& old, const DeviceState& state) {
@@ -181,6 +204,7 @@ void remember(Journal& journal, const Releases& kept) {
   if (has_run(kept.previous, state)) remember(journal, *kept.previous);
   if (may_have_finished_unseen(kept, state)) note(journal, *kept.previous, kPerhapsDone);
   if (is_job_that_ran(kept.current, state)) remember(journal, *kept.current);
+  if (kept.current) note_whether_asked(journal, *kept.current);
 }
 
 void note_seen(Journal& journal, const Releases& kept, bool for_good) {

@@ -31,8 +31,9 @@ struct Work {
 uint64_t task_of(const Program& program);
 bool may_be_job(const Program& program);
 bool is_same(const Release& one, const Release& other);
-// Whether the VM has made swaps and has no clients, as a batch does.
+// Whether the VM has made swaps, and its present release has had no client, as a batch does.
 bool pays_unasked(const DeviceState& state);
+void note_request(Journal& journal);  // The program has taken one.
 // Whether nothing but its exit with 0 at SIGTERM suggests a job. It then counts as the worker that it was.
 bool was_stopped_worker(const Release& release, const DeviceState& state);
 // Whether `next` must stay ended if `old` has finished. A stopped worker does so only in the very same

@@ -37,6 +37,7 @@ bool may_be_unfinished_batch(const Program& old, const Program& next) {
 
 bool may_go_back_to_finished_job(uint64_t number, const Releases& all, const DeviceState& state) {
   return work::may_have_finished_unseen(all, state) && all.previous->number == number &&
+         restart_policy::of(all.previous->program.environment) != restart_policy::kAlways &&
          all.find(number) != nullptr && all.current && work::may_be_job(all.current->program) &&
          (has_finished(*all.current, state.exit) || work::pays_unasked(state));
 }
