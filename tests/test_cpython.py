@@ -41,6 +41,35 @@ import time, types, test.test_epoll
 test.test_epoll.time = types.SimpleNamespace(monotonic=lambda: time.monotonic() / 50)
 """
 UNTIMED = SLOW_CLOCK.replace("/ 50", "* 0")  # A move has no such bound.
+# The 10 ms themselves. Those calls have their events with a timeout of 0, every time. With their own timeout
+# each keeps to the bound in most of 21 rounds, however the machine stalls in a few.
+PROMPT_EPOLL = """
+import select, statistics, time, types, unittest
+from test import test_epoll
+
+class Epoll:
+    def __init__(self, size):
+        self.real = select.epoll(size)
+
+    def __getattr__(self, name):
+        return getattr(self.real, name)
+
+    def poll(self, timeout, maxevents):
+        began = time.monotonic()
+        events = self.real.poll(timeout if may_wait else 0, maxevents)
+        rounds[-1] += [time.monotonic() - began] if events else []
+        return events
+
+test_epoll.select = types.SimpleNamespace(**vars(select) | {"epoll": Epoll})
+for may_wait in (False, True):
+    rounds = []
+    for _ in range(21):
+        rounds.append([])
+        timed = map(test_epoll.TestEPoll, ["test_control_and_wait", "test_unregister_closed"])
+        assert unittest.TextTestRunner().run(unittest.TestSuite(timed)).wasSuccessful()
+    medians = list(map(statistics.median, zip(*rounds)))
+    assert len(medians) == 4 and max(medians) < 0.01, medians
+"""
 
 
 @pytest.fixture
@@ -57,11 +86,13 @@ def root(tmp_path):
     return root
 
 
-def test_epoll_does_not_wait_when_it_has_events(root):
+@pytest.mark.parametrize("script, count", [(SLOW_CLOCK + MAIN, 10), (UNTIMED + PROMPT_EPOLL, 2)],
+                         ids=["all", "timed"])
+def test_epoll_does_not_wait_when_it_has_events(root, script, count):
     done = subprocess.run([BUILD / "bin/keel", "run", "--root", root, "--program", PYTHON, "--memory", "512",
-                           "--", "-c", SLOW_CLOCK + MAIN, "epoll"], stdin=subprocess.DEVNULL,
+                           "--", "-c", script, "epoll"], stdin=subprocess.DEVNULL,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=300)
-    assert done.returncode == 0 and "Ran 10 tests" in done.stdout, done.stdout
+    assert done.returncode == 0 and f"Ran {count} tests" in done.stdout, done.stdout
 
 
 def test_cpythons_tests_pass_through_moves(cluster, root):

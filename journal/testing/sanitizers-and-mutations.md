@@ -16,7 +16,7 @@ AddressSanitizer and UBSan reported nothing, in a part of the suite. ThreadSanit
 | Report | Cause | Remedy |
 |---|---|---|
 | Two threads fill one batch of pages | They took turns, but only the runner's process ordered them | The filler loads the batch's state first |
-| A certificate is freed after another thread read it | OpenSSL counts references with atomics that the sanitizer cannot see | Suppressed |
+| A certificate is freed after another thread read it | OpenSSL counts references with atomics that the sanitizer cannot see | Suppressed, and since [shown to it](tests-that-had-become-weaker.md) |
 | Two handshakes compare a certificate's fields | Most likely the atomic flag by which OpenSSL publishes parsed extensions | Suppressed |
 
 The machine was shared, with a load of up to 220 on 32 cores, and many tests missed their time limits. No limit was changed.
