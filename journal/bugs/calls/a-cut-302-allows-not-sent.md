@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_call_whose_redirect_was_cut_short_was_sent`.
+**Tests.** `test_a_call_whose_redirect_was_cut_short_was_sent`, and tests/test_late_reports.py for the late report.
