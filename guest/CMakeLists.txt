@@ -10,6 +10,7 @@ add_library(keel_kernel_core OBJECT ${core} ${PROJECT_SOURCE_DIR}/src/vm/executa
 target_include_directories(keel_kernel_core PUBLIC . ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(keel_kernel_core PUBLIC -fPIE -ffunction-sections -fdata-sections)
 target_link_options(keel_kernel_core PUBLIC -static-pie -Wl,--gc-sections -Wl,--strip-debug)
+target_link_options(keel_kernel_core PUBLIC -Wl,--wrap=__mmap)  # See main.cc.
 
 add_executable(keel-kernel)
 add_executable(keel-service-kernel ${services} ${KEEL_VOLUME_SOURCES})

@@ -9,25 +9,30 @@
 namespace keel::kernel {
 namespace {
 
-struct Waiter {
-  Thread* thread;
-  uint32_t bits;
+struct AddressOf {
+  using type = uint64_t;  // NOLINT(readability-identifier-naming): Boost looks for this name.
+  uint64_t operator()(const FutexWaiter& waiter) const { return waiter.address; }
 };
-using Waiters = std::multimap<uint64_t, Waiter>;  // By address, and then in order of arrival.
 
 // A wait's progress.
 enum : size_t { kNew, kWaiting, kWoken };
 
-Waiters waiters;
-std::map<const Thread*, Waiters::iterator> places;
+// By address, and then in order of arrival.
+boost::intrusive::multiset<FutexWaiter, SizeNotKept, boost::intrusive::key_of_value<AddressOf>> waiters;
 
-void add_waiter(uint64_t address, Waiter waiter) { places[waiter.thread] = waiters.emplace(address, waiter); }
+void add_waiter(uint64_t address, Thread& thread, uint32_t bits) {
+  thread.futex.unlink();
+  thread.futex.thread = &thread;
+  thread.futex.address = address;
+  thread.futex.bits = bits;
+  waiters.insert(thread.futex);
+}
 
 // Processes have different words at one address, unless they share the page.
-bool waits_for_same_word(const Waiters::value_type& entry) {
+bool waits_for_same_word(const FutexWaiter& waiter) {
   const std::shared_ptr<Memory>& memory = current_process().memory;
-  return entry.second.thread->process->memory == memory ||
-         (memory->region_at(vm::page_of(entry.first)).kind & vm::kShared) != 0;
+  return waiter.thread->process->memory == memory ||
+         (memory->region_at(vm::page_of(waiter.address)).kind & vm::kShared) != 0;
 }
 
 int64_t wait(User<uint32_t> word, uint32_t expected, int64_t deadline, uint32_t bits) {
@@ -39,7 +44,7 @@ int64_t wait(User<uint32_t> word, uint32_t expected, int64_t deadline, uint32_t 
   const int64_t result = block(deadline == kNever ? Restart::if_asked : Restart::never, deadline);
   if (result == kBlocked) {
     thread.call.done = kWaiting;
-    add_waiter(word.address, {&thread, bits});
+    add_waiter(word.address, thread, bits);
   }
   return result;
 }
@@ -52,7 +57,7 @@ int64_t requeue(uint64_t from, int to_wake, int to_move, uint64_t to) {
   for (size_t left = waiters.count(from); left > 0 && moved < to_move; --left) {
     const auto waiter = next++;
     if (!waits_for_same_word(*waiter)) continue;
-    add_waiter(to, waiters.extract(waiter).mapped());
+    add_waiter(to, *waiter->thread, waiter->bits);
     ++moved;
   }
   return woken + moved;
@@ -142,23 +147,17 @@ void clear_thread_id(const Thread& thread) try {
 } catch (const Failure&) {  // NOLINT(bugprone-empty-catch)
 }
 
-void stop_futex_wait(const Thread& thread) {
-  if (const auto place = places.extract(&thread)) waiters.erase(place.mapped());
-}
+void stop_futex_wait(Thread& thread) { thread.futex.unlink(); }
 
 // Like Linux, this wakes one even if asked for none.
 int wake_futex(uint64_t address, int count, uint32_t bits) {
   int woken = 0;
-  for (auto next = waiters.lower_bound(address); next != waiters.end() && next->first == address;) {
-    const auto [thread, wanted] = next->second;
-    if ((wanted & bits) == 0 || !waits_for_same_word(*next)) {
-      ++next;
-      continue;
-    }
-    next = waiters.erase(next);
-    places.erase(thread);
-    thread->call.done = kWoken;
-    wake(*thread);
+  for (auto next = waiters.lower_bound(address); next != waiters.end() && next->address == address;) {
+    FutexWaiter& waiter = *next++;
+    if ((waiter.bits & bits) == 0 || !waits_for_same_word(waiter)) continue;
+    waiter.unlink();
+    waiter.thread->call.done = kWoken;
+    wake(*waiter.thread);
     if (++woken >= count) break;
   }
   return woken;

@@ -12,7 +12,7 @@ int wake_futex(uint64_t address, int count = 1, uint32_t bits = UINT32_MAX);
 
 // For a thread that ends: wakes whoever waits for that, as set_tid_address asked.
 void clear_thread_id(const Thread& thread);
-void stop_futex_wait(const Thread& thread);
+void stop_futex_wait(Thread& thread);
 // For a thread that ends: tells whoever takes its robust mutexes next that their owner has died.
 void abandon_robust_futexes(const Thread& thread);
 // For a program that ends. Its mutexes may be in a file, where the next program finds them.

@@ -45,6 +45,11 @@ int64_t next_timer() {
   return deadline == kNever ? kNever : deadline + kTimerSlack;
 }
 
+void stop_watching(Thread& thread) {
+  thread.first_watch.unlink();
+  thread.more_watches.clear();
+}
+
 // False if the thread is blocked, or has exited.
 bool try_call(Thread& thread) {
   vm::Registers& registers = thread.turn.registers;
@@ -66,7 +71,7 @@ bool try_call(Thread& thread) {
   }
   if (result != -EINTR) restore_mask(thread);
   thread.in_call = false;
-  thread.watches.clear();
+  stop_watching(thread);
   thread.call.deadline.reset();
   thread.call.done = 0;
   thread.call.files.clear();
@@ -120,7 +125,7 @@ void give_turn(Thread& thread) {
   current = &thread;
   enter_process(*thread.process);
   if (std::exchange(thread.parked, false)) thread_watcher.unparked();
-  thread.watches.clear();
+  stop_watching(thread);
   thread.timer.set(kNever);
   int64_t time = now();
   turn_ends = time + (thread.in_call && has_backlog() ? kTurnInBacklog : kTurn);
@@ -144,7 +149,9 @@ void give_turn(Thread& thread) {
 }  // namespace
 
 Thread::Thread(int id, ProcessPointer process)
-    : id(id), process(std::move(process)), timer([this] { wake(*this); }) {}
+    : id(id), process(std::move(process)), timer([this] { wake(*this); }) {
+  call.files.reserve(1);  // For the one that it waits for.
+}
 
 Thread& current_thread() { return *current; }
 

@@ -18,6 +18,14 @@ struct CallProgress {
   std::vector<std::pair<int, std::shared_ptr<File>>> files;
 };
 
+struct Thread;
+
+struct FutexWaiter : boost::intrusive::set_base_hook<AutoUnlink> {
+  Thread* thread = nullptr;
+  uint64_t address = 0;
+  uint32_t bits = 0;
+};
+
 // Its hook is for the queue of ready threads, so that waking one needs no memory.
 struct Thread : boost::intrusive::list_base_hook<AutoUnlink> {
   enum class State : uint8_t { ready, blocked, exited };
@@ -31,7 +39,10 @@ struct Thread : boost::intrusive::list_base_hook<AutoUnlink> {
   bool in_call = false;
   bool parked = false;  // It waits for a futex, with no timeout.
   CallProgress call;
-  std::forward_list<Watch> watches;  // These two wake it.
+  // These wake it. A wait for one thing needs no memory, since glibc and Go die if such a wait gives ENOMEM.
+  Watch first_watch;
+  std::forward_list<Watch> more_watches;
+  FutexWaiter futex;
   Timer timer;
   ThreadSignals signals;
   uint64_t clear_tid = 0;

@@ -32,7 +32,7 @@ void Timer::run_due(int64_t time) {
 
 void wake_on(WaitQueue& queue) {
   Thread& thread = current_thread();
-  Watch& watch = thread.watches.emplace_front();
+  Watch& watch = thread.first_watch.is_linked() ? thread.more_watches.emplace_front() : thread.first_watch;
   watch.on_change = [&thread](uint32_t) { wake(thread); };
   queue.add(watch);
 }

@@ -29,3 +29,11 @@ Each of these happened once, under ThreadSanitizer at 15684737, and was not run 
   The console was lost with the stores. That build had the fingerprints of pages that 4aadfcdd removed, but nothing ties the crash to them.
 - The service of `test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service` ended by signal 9.
 - After an upgrade from 0.2.0, a restart that should be refused for its old kernel was accepted.
+
+Two developers (models) have since tried to reproduce the Go guest's exit, and failed.
+
+- With `KEEL_CHECK_PATCHES=1`, on two cores at a load of about 200, three rolling upgrades from 0.4.0 passed. So did 551 moves between the two versions, with 93 crashes and freezes.
+  There the three tests that make thousands of swaps from one request failed in 18 runs of 24, probably at their time limit, and no guest exited.
+- Reading the runner's switch, memory and pager, and the kernel's signal frames, threads and clocks, found nothing.
+- Go exits with 2 if `epoll_pwait` or `clone` gives `ENOMEM`. But a full kernel heap [ended a Go program by signal 9](../bugs/guests/a-full-kernel-heap-killed-go.md) before that, so it is an unlikely cause.
+  Nothing shows whether it caused the signal 9 above.
