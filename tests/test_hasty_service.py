@@ -8,6 +8,7 @@ from contextlib import nullcontext
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_languages import SOURCES, output
 from test_owed_swaps import keys_at_bank, owed
 from test_restart import keel
@@ -120,6 +121,21 @@ def test_random_numbers_go_on_working(cluster, program):
     service = Service(cluster, program, "--memory", 8)
     service.ask(path="/random/160000")
     assert service.swaps_issued() == 160000
+
+
+@open_bug("new random numbers get 416 after some 39,400 swaps where memory is tight", race=True)
+def test_random_numbers_go_on_working_where_memory_is_tight(start_cluster, tmp_path):
+    c = start_cluster(hosts=3, racks=3, lease_members=1)
+    scatterer = tmp_path / "scatterer"
+    output("cc", "-O2", "-static", "-pthread", "-o", scatterer, SOURCES / "scatterer.c")
+    c.keel("vm", "create", "vm", "--program", scatterer, "--http", 8080, "--memory", 8, "--up-after", 0)
+
+    def said(pattern):
+        return re.search(pattern, keel(c, "vm", "logs", "vm").stdout)
+
+    wait_for(lambda: said("made "), "its start")
+    assert wait_for(lambda: said("new swap .*|crashed|made 120000"), "the swaps", 100)[0] == "made 120000"
+    assert not said("new swap .*")
 
 
 def test_no_random_number_makes_a_second_swap_after_a_move_or_in_a_copy(cluster, program, tmp_path):

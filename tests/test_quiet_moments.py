@@ -134,6 +134,18 @@ def test_long_polls_after_a_booked_payment_are_one(receiver, root, status):  # n
     assert (till.restart().returncode, till.booked()) == (0, ["alice"])
 
 
+@open_bug("a restart ends a transfer that logs its debit and retries a read which gets 504", race=True)
+def test_a_transfer_that_retries_a_read_after_504_is_not_ended(receiver, root):  # noqa: F811
+    assert poll_after_a_payment("/trail", 1, receiver, root, 504).restart().returncode == REFUSED
+
+
+@open_bug("polls of 0.2 s after a booked payment get a restart refused", race=True)
+def test_short_polls_after_a_booked_payment_allow_a_restart(receiver, root):  # noqa: F811
+    till = poll_after_a_payment("/follow?alice", 0.2, receiver, root)
+    done = till.restart()
+    assert (done.returncode, till.booked()) == (0, ["alice"]), done.stderr
+
+
 def test_a_service_that_writes_and_then_calls_in_the_background_needs_no_flag(till):
     till.ask("/note?bob")
     till.ask("/log?alice")

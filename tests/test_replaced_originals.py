@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_for
 from https_receiver import Receiver
+from open_bugs import open_bug
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
 from test_restart import keel
@@ -109,3 +110,48 @@ def test_an_original_that_was_replaced_while_paused_stays_closed_through_a_rebui
     assert c.call("PUT", "/v1/vms/copy/inbox/west/1").status == 200
     with pytest.raises(TimeoutError, match="replaced by its copy"):  # A closed VM keeps its callers waiting.
         c.call("PUT", f"/v1/vms/{ledger}/inbox/west/1", timeout=8)
+
+
+@open_bug("a rebuild reopens a replaced original that no copy lists", race=True)
+def test_so_does_one_that_no_copy_lists(start_cluster, callee_program, tmp_path):  # noqa: F811
+    c = start_cluster(hosts=6, racks=3, lease_members=1)
+    with Receiver(c, tmp_path) as receiver:  # A host needs some outlet.
+        receiver.add_outlets()
+    for config in c.directory.glob("servers/*/keeld.toml"):  # A bank's fence would halt the original.
+        config.write_text(re.sub(r"\[outlet\]\nkind.*\naddresses.*\n", "", config.read_text()))
+    c.add_settings("")
+    ledger = Service(c, callee_program, "--memory", 128, "--outlet", "plain", "--hosts", "h4,h5,h6").name
+    c.wait_until_protected(ledger)
+
+    def copy(source, name):
+        c.keel("vm", "export", source, tmp_path / name)
+        c.keel("vm", "import", name, tmp_path / name, "--hosts", "h1,h2,h3")
+        c.wait_for_vm(name, lambda vm: vm["protected"])
+        return name
+
+    def accept(vm, *options):
+        assert not c.keel("vm", "accept", vm, "--calls", *options)["held"]
+
+    copy(ledger, "copy")
+    c.dev("kill", "h4", "h5", "h6")
+    snapshot = c.dev("snapshot", "lease-store")["snapshot"]
+    accept("copy", "--replace", "--withdrawn")
+    c.keel("vm", "start", "copy")
+    heir = copy("copy", "third")
+    accept(heir, "--beside-original")
+    c.keel("vm", "delete", "copy", accept_loss=True)
+    accept(heir)
+    c.keel("vm", "start", heir)
+    assert c.call("PUT", f"/v1/vms/{heir}/inbox/west/1").status == 200
+    c.dev("kill", "h1", "h2", "h3")
+    c.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
+    c.dev("restart", "lease-store", *c.hosts)
+    wait_until_status_says_why(c, "h1")
+    wait_for(lambda: keel(c, "lease-store", "rebuild").returncode == 0, "a rebuild")
+    c.keel("vm", "start", heir)
+    c.wait_until_protected(ledger)
+    try:
+        answer = c.call("PUT", f"/v1/vms/{ledger}/inbox/west/1", timeout=8).status
+    except TimeoutError as refusal:  # A closed VM keeps its callers waiting.
+        answer = refusal
+    assert "replaced by its copy" in str(answer)

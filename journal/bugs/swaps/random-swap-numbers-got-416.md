@@ -19,4 +19,8 @@ To demand a counter from the first swap would have been complete, but the releas
 every unused one Keel must know the used set exactly. There are C(2^63, n) such sets, so that takes at least 63 − log2(n) bits for each number, and any room fills.
 Past the limit Keel refuses, and does nothing. It warns on the console once the table is full.
 
+**Still open: tight memory.** Found by a tester (a model). A guest of 8 MiB with eight more threads and 200 connections got 416 at swap 39,404, where it had lasted until 58,939 without the paged table. With 9 MiB it passed 120,000.
+From reading the code, the kernel pages nothing unless an eighth of the memory is free for the filter, and closes gaps for good whenever memory is short. No fix has been tried.
+`test_random_numbers_go_on_working_where_memory_is_tight` is an expected failure.
+
 **Tests.** `test_random_numbers_go_on_working`, `test_no_random_number_makes_a_second_swap_after_a_move_or_in_a_copy`, `UsedNumbersTest` and `NumberSet.HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll`.
