@@ -1,5 +1,6 @@
-/* Waits for 6 s in each way that an argument names, all at once, and prints each as it ends, with the milliseconds that have passed on
- * the monotonic clock and on CLOCK_BOOTTIME. For one sleep it needs no kernel. */
+/* Waits for 6 s in each way that an argument names, all at once, and prints each as it ends, with the
+ * milliseconds that have passed on the monotonic clock and on CLOCK_BOOTTIME. For one sleep it needs no
+ * kernel. */
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdint.h>
@@ -17,7 +18,9 @@ static long milliseconds(clockid_t clock) {
 
 static void* wait_by(void* argument) {
   const char* way = argument;
-  const clockid_t clock = strstr(way, "wall") ? CLOCK_REALTIME : strstr(way, "boot") ? CLOCK_BOOTTIME : CLOCK_MONOTONIC;
+  const clockid_t clock = strstr(way, "wall")   ? CLOCK_REALTIME
+                          : strstr(way, "boot") ? CLOCK_BOOTTIME
+                                                : CLOCK_MONOTONIC;
   const int flags = clock == CLOCK_REALTIME ? TIMER_ABSTIME : 0;
   const long monotonic = milliseconds(CLOCK_MONOTONIC);
   const long boot = milliseconds(CLOCK_BOOTTIME);
@@ -36,7 +39,8 @@ static void* wait_by(void* argument) {
     uint64_t count = 0;
     if (timerfd_settime(timer, flags, &due, NULL) < 0 || read(timer, &count, sizeof count) < 0) return NULL;
   }
-  dprintf(1, "ended %s %ld %ld\n", way, milliseconds(CLOCK_MONOTONIC) - monotonic, milliseconds(CLOCK_BOOTTIME) - boot);
+  dprintf(1, "ended %s %ld %ld\n", way, milliseconds(CLOCK_MONOTONIC) - monotonic,
+          milliseconds(CLOCK_BOOTTIME) - boot);
   return NULL;
 }
 

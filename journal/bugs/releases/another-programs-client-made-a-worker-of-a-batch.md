@@ -2,12 +2,12 @@
 
 **Found by** a tester (a model).
 
-**How it showed.** An undeclared batch that had no client was run again by `keel apply`, and paid twice, if an earlier or a later program of its VM had had one request. And after the upgrade, a worker of 0.5.0 with the policy `always` could not go back.
+**How it showed.** An undeclared batch that had no client was run again by `keel apply`, and paid twice, if an earlier or a later program of its VM had had one request, or if the file only gave it more memory. And after the upgrade, a worker of 0.5.0 with the policy `always` could not go back.
 
 **Cause.** [The fix for workers](a-new-secret-left-workers-down.md) asked whether the VM had clients, and those outlast their program. The guard on going back ignored the policy.
 
-**Fix.** Each restart notes whether its release has taken a request, and that no later one has. The next request clears the second note.
+**Fix.** Each restart notes whether its release has taken a request, and that no later one has. The next request clears the second note. New sizes are refused like a new secret.
 
 **Cost.** A worker that makes swaps needs a request, or a `kind`, between two changes of its secrets.
 
-**Test.** The two tests after `swaps_after` in tests/test_apply_jobs.py, and the last of tests/upgrade/test_old_applies.py. The third shows what is still open, and has not been tried: more memory alone restarts such a batch.
+**Test.** The three tests after `swaps_after` in tests/test_apply_jobs.py, and the last of tests/upgrade/test_old_applies.py.

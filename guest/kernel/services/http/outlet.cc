@@ -73,10 +73,9 @@ struct Answer {
 
   bool is_ready() const { return swap->large ? swap->large->has_part() : !swap->response.empty(); }
 
-  // A timeout is how some long polls end.
+  // Some long polls end with 408. A proxy gives 504 for any read that fails, so that is an error.
   bool is_error() const {
-    if (swap->response.starts_with("HTTP/1.1 408") || swap->response.starts_with("HTTP/1.1 504"))
-      return false;
+    if (swap->response.starts_with("HTTP/1.1 408")) return false;
     return swap->response.starts_with("HTTP/1.1 4") || swap->response.starts_with("HTTP/1.1 5");
   }
 
