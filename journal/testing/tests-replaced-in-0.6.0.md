@@ -43,7 +43,8 @@ Testers (models) read these too. Those that they found weaker were made strict a
 | tests/test_pending_output.py | The call back to a closed port is expected to fail again, and no longer checks the owed list. One scenario of a slow callee replaced another | Its fix lost a payment, and was undone |
 | The start on a full volume | It runs on real XFS, and is skipped where no loop device can be mounted | The fake disk has no XFS |
 
-No second reader has seen one edit. The independent check of transfers declares its ledger's 429 in `no_effect_statuses`, since a called VM's 4xx no longer frees a key. Without that its callers retry for ever.
+The independent check of transfers declares its ledger's 429 in `no_effect_statuses`, since a called VM's 4xx no longer frees a key. Without that its callers retry for ever.
+A second reader (a model) found that sound: the 429 comes before any effect, and the judge is unchanged. But the ledger never pays and then answers with an undeclared 4xx.
 
 ## The last edits
 Their authors listed these as weaker, or as expecting something else.
@@ -61,3 +62,6 @@ Their authors listed these as weaker, or as expecting something else.
 | The unit tests of places | A standstill takes 1 s again, and "no calls" is `Need::none` | Loans now go by what a ring waits for |
 | The simulator's audit | It checks no reply on the wire for a `Submitted` with `is_at_hand`. What the client gets is still checked | That message carries none |
 | Tests that use `keel-bank behave --reply-ms` | It also delays an open under the stream's own token | Hosts now ask again, and would get every answer in 0.4 s |
+| `test_polls_after_a_booked_payment_are_one_however_short` | Its case of 0.2 s is now expected to fail | Passing it let a restart end a transfer |
+| The tests of background payments in tests/test_quiet_moments.py | Three were deleted, and one is expected to fail again | Their rule refused ordinary services, and was undone |
+| `PlacesTest.ACallBackWaitsForNoStandstillWithinTheLimit` | It no longer asserts that a guess never passes the limit. A new test has the exact waits | That rule hung rings with locks |
