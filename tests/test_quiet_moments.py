@@ -134,7 +134,6 @@ def test_long_polls_after_a_booked_payment_are_one(receiver, root, status):  # n
     assert (till.restart().returncode, till.booked()) == (0, ["alice"])
 
 
-@open_bug("a restart ends a transfer that logs its debit and retries a read which gets 504", race=True)
 def test_a_transfer_that_retries_a_read_after_504_is_not_ended(receiver, root):  # noqa: F811
     assert poll_after_a_payment("/trail", 1, receiver, root, 504).restart().returncode == REFUSED
 

@@ -7,7 +7,6 @@ import pytest
 
 from harness import wait_for
 from https_receiver import Receiver
-from open_bugs import open_bug
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
 from test_restart import keel
@@ -112,7 +111,6 @@ def test_an_original_that_was_replaced_while_paused_stays_closed_through_a_rebui
         c.call("PUT", f"/v1/vms/{ledger}/inbox/west/1", timeout=8)
 
 
-@open_bug("a rebuild reopens a replaced original that no copy lists", race=True)
 def test_so_does_one_that_no_copy_lists(start_cluster, callee_program, tmp_path):  # noqa: F811
     c = start_cluster(hosts=6, racks=3, lease_members=1)
     with Receiver(c, tmp_path) as receiver:  # A host needs some outlet.

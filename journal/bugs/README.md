@@ -250,6 +250,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A closed standard stream ended guests](guests/a-closed-standard-stream-ended-guests.md)
 - [A crashed worker's half response was kept](guests/a-crashed-workers-half-response-was-kept.md)
 - [A fork that only read killed its VM](guests/a-fork-that-only-read-killed-its-vm.md)
+- [A full kernel heap killed a Go program](guests/a-full-kernel-heap-killed-go.md)
 - [A health check kept a batch waiting](guests/a-health-check-kept-a-batch-waiting.md)
 - [A kill lost waiting swaps, and left robust mutexes locked](guests/a-kill-bypassed-the-kernel.md)
 - [A killed worker took the next job](guests/a-killed-worker-took-the-next-job.md)
@@ -260,6 +261,8 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A long stop makes a supervisor kill its worker](guests/a-long-stop-makes-a-supervisor-kill-its-worker.md)
 - [A Node job that ended was run again](guests/node-aborts-at-exit.md)
 - [A refused malloc unmapped the program's other memory](guests/a-refused-malloc-unmapped-other-memory.md)
+- [A ring crawls beside a long request](guests/a-ring-crawls-beside-a-long-request.md)
+- [A ring that is only slow gets 503](guests/a-slow-ring-gets-503.md)
 - [A robust mutex in a file stayed locked for the next program](guests/robust-mutex-outlived-its-program.md)
 - [A robust mutex never reported its dead owner](guests/robust-mutex-stays-locked.md)
 - [A server completed a crashed script's response](guests/a-server-completed-a-crashed-scripts-response.md)
@@ -287,6 +290,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Large calls that waited for room ended a service](guests/waiting-calls-ended-a-service.md)
 - [Loans of places ended a service](guests/loans-ended-a-service.md)
 - [Loans of places grew slow](guests/loans-of-places-grow-slow.md)
+- [Locks in both VMs hung a ring](guests/locks-in-both-vms-hung-a-ring.md)
 - [Long polls held up a service](guests/long-polls-held-up-a-service.md)
 - [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
 - [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
@@ -393,6 +397,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An unlisted disk gained and lost batches](releases/an-unlisted-disk-gained-and-lost-batches.md)
 - [An upgrade began a batch again](releases/an-upgrade-began-a-batch-again.md)
 - [An upgrade moved HOME, and ran a job again](releases/an-upgrade-moved-home-and-ran-a-job-again.md)
+- [Another program's client made a worker of a batch](releases/another-programs-client-made-a-worker-of-a-batch.md)
 - [Applying an earlier partial root undid the release after it](releases/partial-root-undoes-another.md)
 - [Arguments near their limit made every restart by policy fail](releases/full-arguments-broke-the-policy.md)
 - [Calls that a restart held after SIGTERM were paid behind the books](releases/held-calls-were-paid-after-sigterm.md)

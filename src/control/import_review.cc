@@ -254,7 +254,7 @@ class Review : public std::enable_shared_from_this<Review> {
 
   void services_answered() {
     if (trouble_) return decide();
-    if (!origin_.end) return replacing() ? replace_original() : decide();
+    if (!origin_.end) return replacing() ? replace_original() : note_originals();
     original_.fate == Fate::present ? close_original() : note_originals();
   }
 
@@ -276,7 +276,7 @@ class Review : public std::enable_shared_from_this<Review> {
   // an earlier VM of the line. So the copy's replicas keep the word, for the rebuild.
   void note_originals(int tries = kAnnouncements) {
     std::vector<VmId> originals = ancestors_.sole;
-    if (original_.fate != Fate::ended) originals.push_back(origin_.id);
+    if (origin_.end && original_.fate != Fate::ended) originals.push_back(origin_.id);
     if (originals.empty()) return decide();
     const auto add = [id = request_.copy.id, originals](const VmRecord& record) -> Result<Goal> {
       if (record.id != id) return fail(Errc::not_found, "{} was deleted", record.name);

@@ -16,8 +16,8 @@ Having the copy's primary write the note again after a rebuild was rejected: the
 
 **Cost.** One checkpoint of the original. The review takes one more write of etcd and one survey, which waits 1 s if a host of the copy is down. Replicas of 0.5.0 keep no list, so below level 8 the review does not wait for them.
 
-**Still open: a copy beside the copy.** Found by a tester (a model). A copy replaced an original whose hosts were down. A copy of that copy was accepted with `--beside-original`, and the first copy was deleted.
-After the restore and the rebuild, the original answered requests again. That review skips `note_originals` in src/control/import_review.cc, so the only list that named the original went with the first copy. No fix has been tried.
-`test_so_does_one_that_no_copy_lists` is an expected failure.
+**A copy beside the copy.** Found by a tester (a model). A copy replaced an original whose hosts were down. A copy of that copy was accepted with `--beside-original`, and the first copy was deleted.
+After the restore and the rebuild, the original answered requests again. The only list that named it went with the first copy. A copy beside its original now lists the earlier ones too.
+`test_so_does_one_that_no_copy_lists` shows that.
 
 **Tests.** `test_a_replaced_original_stays_closed_through_a_rebuild` and `test_an_original_that_was_replaced_while_paused_stays_closed_through_a_rebuild`.

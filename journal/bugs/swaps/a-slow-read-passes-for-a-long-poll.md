@@ -19,8 +19,8 @@ lets go of those that the program [can have recorded](a-sleeping-program-was-end
 **Cost.** A program that pays for each piece of news is idle only once it has recorded that and a poll has brought none. One whose query changes with every poll must also pause once.
 An unrelated poll that begins just as an outcome is read holds that until it is answered.
 
-**Still open: a retry after 504.** Found by a tester (a model). A program made a debit, logged it, and kept retrying a GET that got 504 after 1 s. A restart ended it before the credit, and exited with 0.
-Some long polls end with a timeout, so the kernel takes neither 408 nor 504 for an error. `test_a_transfer_that_retries_a_read_after_504_is_not_ended` is an expected failure.
+**A retry after 504.** Found by a tester (a model). A program made a debit, logged it, and kept retrying a GET that got 504 after 1 s. A restart ended it before the credit, and exited with 0.
+Some long polls end with a timeout, so the kernel took neither 408 nor 504 for an error. Now only 408 passes, and polls that end with 504 can hold up a restart. `test_a_transfer_that_retries_a_read_after_504_is_not_ended` shows it.
 
 **Still open: short polls.** Found by the same tester. A program booked its payment and then made polls of 0.2 s. Its restart was refused, because of the 0.4 s above.
 `test_short_polls_after_a_booked_payment_allow_a_restart` is an expected failure.
