@@ -92,6 +92,17 @@ def test_a_dead_backup_is_replaced_though_the_other_is_distant(start):
              "members without h2", 40)
 
 
+def test_a_dead_backup_is_replaced_though_the_controller_is_distant(start_cluster):
+    cluster = start_cluster(hosts=6, repair_after=1)
+    controller = wait_for(lambda: cluster.get("/v1/status")["controller"], "a controller")
+    primary, *_, backup = [host for host in cluster.hosts if host != controller]
+    cluster.create_vm("counter", guest="counter", hosts=[primary, controller, backup])
+    cluster.dev("slow-net", controller, delay_ms=400)
+    cluster.dev("kill", backup)
+    wait_for(lambda: any(backup not in event["detail"] for event in cluster.events(kind="members_changed")),
+             f"members without {backup}", 40)
+
+
 def test_a_runner_that_a_debugger_holds_does_not_keep_its_vm(start):
     cluster = start(hosts=3)
     runner, = children_of(cluster.server("h1")["pid"])

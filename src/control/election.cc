@@ -23,6 +23,7 @@ bool Election::leading() const { return clock_.now() < leads_until_; }
 
 void Election::resign() {
   leads_until_ = kLongAgo;
+  claimed_slowly_ = false;
   abstains_until_ = clock_.now() + 3 * kTerm;
 }
 
@@ -66,6 +67,10 @@ void Election::claim() {
                  next_step_ = sent + kRetry;
                  if (!swapped) return;
                  saw(swapped->now);
+                 // Two such claims outlast a term, so this host would never finish a round. Yet they keep the
+                 // key fresh, so no other host would step in.
+                 const bool slow = swapped->done && clock_.now() - sent > kHeldTerm / 2;
+                 if (std::exchange(claimed_slowly_, slow) && slow) resign();
                  if (swapped->done && sent >= abstains_until_) {
                    leads_until_ = sent + kHeldTerm;
                    next_step_ = sent + kRenewal;

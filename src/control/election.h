@@ -37,6 +37,7 @@ class Election {
   Time seen_since_;
   bool watching_ = false;  // The next look is the second of a pair, a term after the first.
   bool asking_ = false;
+  bool claimed_slowly_ = false;  // The last claim that was answered.
   Time next_step_ = kLongAgo;
   Time leads_until_ = kLongAgo;
   Time abstains_until_ = kLongAgo;
