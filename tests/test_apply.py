@@ -282,10 +282,6 @@ def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, d
     assert code == 1 and "do not run: busy" in message and "Every VM" not in message
     assert (c.vm("busy")["state"], c.vm("busy")["swaps_issued"]) == ("exited", 2)
     c.keel("apply", file("say=2"), yes=True, watch=0)
-    c.wait_for_vm("busy", lambda vm: vm["swaps_answered"] == 3)
-    code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
-    assert (code, c.vm("busy")["state"]) == (REFUSED, "running") and "may be a batch" in message
-    refusal(c, "vm", "restart", "busy")  # Its exit with 0 leaves it down.
     for _ in range(2):
         code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
         assert code == 1 and "do not run: busy" in message and "`kind`" in message

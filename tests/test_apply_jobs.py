@@ -234,6 +234,7 @@ def test_an_earlier_programs_client_makes_no_worker_of_a_batch(c, job, tmp_path)
     assert swaps_after(c, file) == 1
 
 
+@open_bug("more memory restarts an undeclared batch, which pays again", race=True)
 def test_more_memory_does_not_repeat_a_running_batch(c, job):  # noqa: F811
     c.keel("apply", job(args=["swap=jan"], disk=8, memory=64), watch=0)
     assert swaps_after(c, job(args=["swap=jan"], disk=8, memory=96)) == 1

@@ -103,6 +103,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A crash and a reboot together must pause the VM](failover/a-crash-and-a-reboot-together-must-pause.md)
 - [A distant backup delayed a failover, or prevented it and all repair](failover/a-very-distant-backup-prevents-a-failover.md)
 - [A distant backup, or a slow former primary, held the guest back](failover/distant-or-slow-backup-held-its-guest-back.md)
+- [A distant controller prevented all repair](failover/a-distant-controller-prevented-all-repair.md)
 - [A failover waits for a slow backup, a copy, or a host without descriptors](failover/failover-waits-for-a-second-copy.md)
 - [A former primary answered from its old state](failover/a-former-primary-answered-from-old-state.md)
 - [A frozen runner kept its VM](failover/frozen-runner-kept-its-vm.md)

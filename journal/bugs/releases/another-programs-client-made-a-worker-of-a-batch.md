@@ -6,7 +6,10 @@
 
 **Cause.** [The fix for workers](a-new-secret-left-workers-down.md) asked whether the VM had clients, and those outlast their program. The guard on going back ignored the policy.
 
-**Fix.** Each restart notes whether its release has taken a request, and that no later one has. The next request clears the second note. New sizes are refused like a new secret.
+**Fix.** Each restart notes whether its release has taken a request, and that no later one has. The next request clears the second note.
+
+**Still open.** More memory repeats such a batch, and the third test is expected to fail. Refusing new sizes like a new secret passed it, but was taken out:
+`test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down` relies on that restart, and needs a replacement that is as strict.
 
 **Cost.** A worker that makes swaps needs a request, or a `kind`, between two changes of its secrets.
 

@@ -96,7 +96,7 @@ Result<> compare_with_past_jobs(ApiClient& api, Step& step, const RootCheck& fil
           "a "
           "worker `kind = \"worker\"`";
     }
-  } else if (*precedent == "unfinished" && !declared.is_job() && (step.has_other_release || step.grows)) {
+  } else if (*precedent == "unfinished" && !declared.is_job() && step.has_other_release) {
     step.obstacle =
         "its program pays with no client asking, so it may be a batch, whose work a restart would do again. "
         "Give it `kind = \"worker\"` or `kind = \"job\"`";
