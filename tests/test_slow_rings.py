@@ -14,17 +14,17 @@ from test_services import parsed
 
 
 @pytest.fixture(scope="module")
-def dawdler(tmp_path_factory):
-    path = tmp_path_factory.mktemp("go") / "dawdler"
-    output(GO, "build", "-o", path, SOURCES / "dawdler.go")
+def ringer(tmp_path_factory):
+    path = tmp_path_factory.mktemp("go") / "ringer"
+    output(GO, "build", "-o", path, SOURCES / "ringer.go")
     return path
 
 
 @pytest.mark.parametrize("hops, clients, rounds", [
     pytest.param(16, 1, 1, id="deep"),
     pytest.param(5, 24, 20, id="busy")])
-def test_calls_go_round_beside_a_long_request_and_a_cache(c, dawdler, hops, clients, rounds):  # noqa: F811
-    vms = Ring(c, dawdler, 2, "--memory", 128, "--concurrency", 4).vms
+def test_calls_go_round_beside_a_long_request_and_a_cache(c, ringer, hops, clients, rounds):  # noqa: F811
+    vms = Ring(c, ringer, 2, "--memory", 128, "--concurrency", 4).vms
     for vm in vms:
         assert reply_to(c, vm, "cache/1", path="/cache?n=64", timeout=30).status == 200
         assert reply_to(c, vm, "poller/1", path=f"/slow?n={int(time.time()) + 3600}", timeout=1) is None
@@ -41,8 +41,8 @@ def test_calls_go_round_beside_a_long_request_and_a_cache(c, dawdler, hops, clie
         list(pool.map(client, range(clients)))
 
 
-def test_a_slow_handler_causes_no_refusal(c, dawdler):  # noqa: F811
-    front, store = Ring(c, dawdler, 2, "--memory", 512, "--concurrency", 4).vms
+def test_a_slow_handler_causes_no_refusal(c, ringer):  # noqa: F811
+    front, store = Ring(c, ringer, 2, "--memory", 512, "--concurrency", 4).vms
     question = f"/{store}/{front}/slow?n={int(time.time()) + 25}"
     reply = reply_to(c, front, "batch/1", timeout=70, path="/batch?" + urlencode({"n": 40, "path": question}))
     assert reply and parsed(reply.body).body == b"map[200:40]"

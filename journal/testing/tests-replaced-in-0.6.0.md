@@ -65,3 +65,5 @@ Their authors listed these as weaker, or as expecting something else.
 | `test_polls_after_a_booked_payment_are_one_however_short` | Its case of 0.2 s is now expected to fail | Passing it let a restart end a transfer |
 | The tests of background payments in tests/test_quiet_moments.py | Three were deleted, and one is expected to fail again | Their rule refused ordinary services, and was undone |
 | `PlacesTest.ACallBackWaitsForNoStandstillWithinTheLimit` | It no longer asserts that a guess never passes the limit. A new test has the exact waits | That rule hung rings with locks |
+| tests/test_secret_outputs.py | It waits 30 s for a host before it asks another, where it waited 2 s | It now asks routes that change things, which take longer |
+| The tests' clusters | They start an etcd member again if its rejoin fails, so no test sees that exit | `keel dev` now does so |

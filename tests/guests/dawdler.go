@@ -1,63 +1,24 @@
-// /batch?n=&path=  makes n calls of 1 MiB, 100 ms apart, and counts their statuses.
-// /cache?n=        keeps n MiB for good.
-// /slow?n=         answers at the Unix time n.
-// /OUTLET/REST     calls /REST at that outlet, with the same query. / is answered at once.
+// A service that answers 202 at once, and reads the body only after the time in the query. It keeps none.
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
-	"os"
-	"strconv"
-	"syscall"
 	"time"
 )
 
-var zeros = make([]byte, 1<<20)
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func post(path string, size int) int {
-	response := must(http.Post(os.Getenv("KEEL_OUTLET_URL")+path, "text/plain", bytes.NewReader(zeros[:size])))
-	defer response.Body.Close()
-	must(io.Copy(io.Discard, response.Body))
-	return response.StatusCode
-}
-
 func serve(w http.ResponseWriter, r *http.Request) {
-	n, _ := strconv.Atoi(r.URL.Query().Get("n"))
-	must(io.Copy(io.Discard, r.Body))
-	switch r.URL.Path {
-	case "/":
-	case "/batch":
-		done, seen := make(chan int), map[int]int{}
-		for i := 0; i < n; i++ {
-			go func() { done <- post(r.URL.Query().Get("path"), len(zeros)) }()
-			time.Sleep(100 * time.Millisecond)
-		}
-		for i := 0; i < n; i++ {
-			seen[<-done]++
-		}
-		fmt.Fprint(w, seen)
-	case "/cache":
-		cache := must(syscall.Mmap(-1, 0, n<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
-		for i := 0; i < len(cache); i += 4096 {
-			cache[i] = 1
-		}
-	case "/slow":
-		time.Sleep(time.Until(time.Unix(int64(n), 0)))
-	default:
-		w.WriteHeader(post(r.URL.RequestURI(), 1))
-	}
+	delay, _ := time.ParseDuration(r.URL.RawQuery)
+	link, body, _ := w.(http.Hijacker).Hijack()
+	defer link.Close()
+	fmt.Fprint(link, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+	time.Sleep(delay)
+	size, _ := io.CopyN(io.Discard, body, r.ContentLength)
+	fmt.Println("read", size)
 }
 
 func main() {
-	panic(http.ListenAndServe(":8080", http.HandlerFunc(serve)))
+	log.Fatal(http.ListenAndServe(":8080", http.HandlerFunc(serve)))
 }

@@ -16,9 +16,7 @@ using protobuf::Schema;
 using Lines = std::map<std::string, std::string>;  // Hexadecimal bytes, by the name of what they encode.
 
 template <class T>
-concept HasFields = std::is_class_v<T> && !kIsA<T, std::variant> && requires {
-  Schema<T>::kNumbers;
-};
+concept HasFields = std::is_class_v<T> && !kIsA<T, std::variant> && requires { Schema<T>::kNumbers; };
 
 std::string hex(const std::string& bytes) { return boost::algorithm::hex_lower(bytes); }
 
