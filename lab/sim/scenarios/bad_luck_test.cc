@@ -85,6 +85,39 @@ TEST_F(BadLuck, AHeartbeatAndThenTheInvitationArriveDuringAClaim) {
   EXPECT_EQ(recover(), "");
 }
 
+// A lets go just as its link heals. Only B is invited, and it ends between its claim and its fence.
+TEST_F(BadLuck, TheOnlyHeirClaimsAndDies) {
+  const auto uninvited = drop(from(A) & to(C) & (a<Handover>() | a<Beat>()));
+  drop(from(B) & a<Fence>());
+  ASSERT_TRUE(primary_lets_go());
+  world.network.impair(A.index, {});
+  ASSERT_EQ(await(EventKind::claimed), &B);
+  for (Host* host : {&A, &C}) host->receive(B.name, Announce{vm().record()});
+  lift(uninvited);
+  B.lose_power();
+  EXPECT_TRUE(answered(settle({&C}), timing::kLongestLease));
+  EXPECT_EQ(recover(), "");
+}
+
+// C learns of B's claim only by losing its own, when it has already waited out A's lease.
+TEST_F(BadLuck, TheOnlyHeirHasBeenDeclaredLost) {
+  drop(from(A) & to(C) & (a<Handover>() | a<Beat>()));
+  drop(from(B) & (a<Fence>() | a<Announce>()));
+  ASSERT_TRUE(primary_lets_go());
+  world.network.impair(A.index, {});
+  ASSERT_EQ(await(EventKind::claimed), &B);
+  B.lose_power();
+  world.leases.rule = [](const HostId&, const Entry& proposed) {
+    return proposed.key == vm_key("vm") ? Fate::hold : Fate::pass;
+  };
+  operate.declare_lost(B);
+  wait(timing::kLongestLease);
+  world.leases.rule = nullptr;
+  world.leases.release();
+  EXPECT_TRUE(answered(settle({&C}), timing::kLease / 2));
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(BadLuck, TheOnlyHeirHasNotHeardThatTheOtherBackupIsOut) {
   drop((from(A) & to(C)) | (from(C) & to(A)));
   drop(to(B) & (a<Announce>() | (from(A) & (a<Fence>() | a<Handover>()))));

@@ -102,6 +102,9 @@ void Vm::watch() {
       bury(*known);
     return;
   }
+  const bool unfenced = known->generation > replica_.meta().promised;
+  const Peer& claimant = context_.peers[known->holder];
+  if (unfenced && claimant.lost && claimant.life > known->holder_life) watchdog_.stop_holding_off();
   watchdog_.tick(*known);
   if (!swapping_ && watchdog_.should_claim(*known)) return fail_over(*known);
   if (!watchdog_.has_quorum() && watchdog_.suspected_for() > kDoubtRecord) refresh_record();
@@ -130,8 +133,11 @@ void Vm::on_record() {
 void Vm::on(const HostId& from, const Ask& ask) {
   if (!replica_.votes()) return;
   // A holder that has let go holds back its own claim for a while, but must not hold up the others'.
-  const bool let_go = !holder_silent() && !holder_ && !offer_ && record() != nullptr &&
-                      record()->holder == context_.self() && record()->generation == released_;
+  // That lasts until it is fenced, since an heir may claim and then die.
+  const bool held_last = record() != nullptr && released_ &&
+                         (replica_.meta().promised == released_ ||
+                          (record()->holder == context_.self() && record()->generation == released_));
+  const bool let_go = !holder_silent() && !holder_ && !offer_ && held_last;
   context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), holder_silent() || let_go,
                                 able() && !let_go, replica_.freshness(), replica_.suspect()});
   if (const VmRecord* known = record(); known != nullptr && !holder_) watchdog_.on_asked(from, *known);

@@ -245,6 +245,8 @@ void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<V
     return claim(*now, released, why);
   }
   replica_.note(EventKind::claim_lost, wanted.generation, fmt::format("to {}", now->holder));
+  // A host that has been declared lost can still win a claim, but will never follow it up.
+  context_.leases.check({now->holder}, [](const Result<>&) {});
   watchdog_.hold_off(context_.now() + Duration(context_.ports.clock.random() % timing::kRetry.count()));
 }
 

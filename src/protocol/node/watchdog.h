@@ -14,6 +14,7 @@ class Watchdog {
   bool at_ease(Time now) const { return !since_ && now < local_.granted_until(); }
   // Gives another host, or this one after a stall, until then to be heard.
   void hold_off(Time until);
+  void stop_holding_off() { not_before_ = kLongAgo; }
   void excuse(Duration stall);
   void forget_answers();
 
