@@ -122,6 +122,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A primary on a lossy or narrow link let go too late](failover/a-lossy-primary-let-go-too-late.md)
 - [A primary takes its own load for a bad link](failover/own-load-passed-for-a-bad-link.md)
 - [A primary that could not reach etcd kept VMs that it could not serve](failover/primary-without-etcd-kept-its-vms.md)
+- [A primary that had let go held up the failover from its dead heir](failover/a-primary-that-let-go-waited-for-a-dead-heir.md)
 - [A rack that was lost during a change of members was awaited](failover/a-rack-lost-in-a-move-was-awaited.md)
 - [A relayed primary got an heir without its outlet](failover/a-relayed-primary-got-an-heir-without-its-outlet.md)
 - [A relayed report kept a controller in office](failover/a-relayed-report-kept-a-controller-in-office.md)
@@ -340,6 +341,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A job that handled SIGTERM and finished ran again](releases/job-that-handled-sigterm-ran-again.md)
 - [A job that has waited for a request runs again](releases/a-job-that-waited-for-a-request-runs-again.md)
 - [A job that never ran counted as run](releases/a-job-that-never-ran-counted-as-run.md)
+- [A large error page passes for an answer](releases/a-large-error-page-passes-for-an-answer.md)
 - [A large root could not be passed on](releases/a-large-root-could-not-be-passed-on.md)
 - [A late apply acted on its old plan](releases/a-late-apply-acted-on-its-old-plan.md)
 - [A mode, a secret or going back ran a job again](releases/a-mode-or-a-secret-ran-a-job-again.md)
@@ -353,6 +355,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A program counted as up before it was loaded](releases/program-was-up-before-it-ran.md)
 - [A program that its host held back counted as up](releases/held-program-counted-as-up.md)
 - [A program was killed while it waited for an outlet](releases/a-silent-outlet-used-up-the-grace.md)
+- [A quiet worker passes for a batch](releases/a-quiet-worker-passes-for-a-batch.md)
 - [A read error dropped a deleted file](releases/a-read-error-dropped-a-deleted-file.md)
 - [A refused file split a group](releases/a-refused-file-split-a-group.md)
 - [A release that nothing had tried became the way back](releases/an-unprobed-release-became-the-way-back.md)
@@ -393,6 +396,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An apply overlooked a restart that waited for a start](releases/apply-overlooked-a-restart-that-waited.md)
 - [An apply passed a bad release that no request had reached](releases/apply-passes-an-idle-bad-release.md)
 - [An earlier root removed an unpaid batch](releases/an-earlier-root-removed-an-unpaid-batch.md)
+- [An old client makes a worker of an old batch](releases/an-old-client-makes-a-worker-of-an-old-batch.md)
 - [An unchanged root brought back a batch that was paid](releases/unchanged-root-brings-back-a-paid-batch.md)
 - [An unknown entry spoilt an index](releases/an-unknown-entry-spoilt-an-index.md)
 - [An unlisted disk gained and lost batches](releases/an-unlisted-disk-gained-and-lost-batches.md)
@@ -407,6 +411,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Going back ended a healthy program, and only then was held](releases/going-back-ended-a-program-before-it-was-held.md)
 - [Going back kept a file that was only opened](releases/going-back-kept-an-opened-file.md)
 - [Going back kept an added file that was only opened](releases/going-back-kept-an-added-file.md)
+- [Going back makes a worker of a batch](releases/going-back-makes-a-worker-of-a-batch.md)
 - [In a failover, a restart read its program from the operator's machine](releases/restart-read-a-local-file.md)
 - [Jobs from before the upgrade ran again](releases/jobs-from-before-the-upgrade-ran-again.md)
 - [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)

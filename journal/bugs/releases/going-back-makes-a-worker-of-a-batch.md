@@ -1,0 +1,11 @@
+# Going back makes a worker of a batch
+
+**Found by** a tester (a model).
+
+**How it showed.** After `vm restart --back` to an undeclared batch, and another rollout, its file was applied again and paid twice.
+
+**Cause.** `has_paid_unasked` takes the current release to have the highest number.
+
+**Fix.** None yet. Noting each release that pays with no request open passed in a trial, which has had no second reader and no run of the whole suite.
+
+**Test.** tests/test_open_batches.py, which is expected to fail.
