@@ -24,7 +24,7 @@ def root(tmp_path_factory):
     return folder
 
 
-@pytest.mark.parametrize("page", [pytest.param(12000, marks=OPEN), 1000])  # 1000 is the control.
+@pytest.mark.parametrize("page", [pytest.param(12000, marks=OPEN), 1000])
 @pytest.mark.parametrize("end", ["restart", "delete"])
 def test_retry_after_error_page(steady_cluster, root, tmp_path, end, page):
     c, gate = steady_cluster, Gate()
@@ -33,7 +33,7 @@ def test_retry_after_error_page(steady_cluster, root, tmp_path, end, page):
         till = Cashier(c).create(root, "--outlet", "plain")
         till.ask("/convert")
         wait_for(lambda: len(bank.arrivals["/v1/rate?yen"]) == 2, "the retry")
-        done = till.restart("--up-after", 0) if end == "restart" else keel(c, "vm", "delete", till.name)
+        till.restart("--up-after", 0) if end == "restart" else keel(c, "vm", "delete", till.name)
         gate.open()
         time.sleep(3)
         paid = [seen.body for seen in bank.arrivals["/v1/pay"]]
