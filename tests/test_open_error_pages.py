@@ -29,7 +29,8 @@ def root(tmp_path_factory):
 def test_retry_after_error_page(steady_cluster, root, tmp_path, end, page):
     c, gate = steady_cluster, Gate()
     with Receiver(c, tmp_path) as bank:
-        bank.add_outlets().scripts["/v1/rate?yen"] = [lambda _: time.sleep(1) or response(504, b"x" * page), gate]
+        bank.add_outlets().scripts["/v1/rate?yen"] = [
+            lambda _: time.sleep(1) or response(504, b"x" * page), gate]
         till = Cashier(c).create(root, "--outlet", "plain")
         till.ask("/convert")
         wait_for(lambda: len(bank.arrivals["/v1/rate?yen"]) == 2, "the retry")
