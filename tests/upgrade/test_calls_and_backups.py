@@ -92,7 +92,7 @@ def test_calls_keys_and_backups_outlast_a_rolling_upgrade(site, program, relay, 
                 operator.install(host, BUILD)
             assert level(c) == 7
             nothing_is_forgotten()
-            assert c.keel("host", "raise-level")["level"] == 8
+            assert c.keel("host", "raise-level")["level"] == 9
             move_all(H3)
             operator.crash(H3)
             nothing_is_forgotten()

@@ -61,7 +61,7 @@ def test_an_upgrade_does_not_end_while_a_service_has_the_first_kernel(old):
         keel("vm", "stop", old.name)
     keel("vm", "start", old.name)
     keel("vm", "restart", old.name, "--reconciles", program=old.program)
-    assert keel("host", "raise-level") == {"level": 8}
+    assert keel("host", "raise-level") == {"level": 9}
     assert old.swap(number=0, key="carol", value="100")[0] == 200
     assert old.json(path="/many?count=5000&at_once=64").keys() == {"200", "409"}
     assert old.swap(number=0, key="bob", value="100")[0] != 200  # As the old kernel answered.

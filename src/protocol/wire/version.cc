@@ -2,6 +2,6 @@
 
 namespace keel {
 
-Versions own_versions() { return {.oldest = 6, .newest = 8}; }
+Versions own_versions() { return {.oldest = 6, .newest = 9}; }
 
 }  // namespace keel

@@ -16,6 +16,8 @@ inline constexpr Version kLevelOfReleases = 5;
 inline constexpr Version kSeventhLevel = 7;
 // From here on hosts may use the formats of 0.6.0 that a host of 0.5.0 must not ignore.
 inline constexpr Version kEighthLevel = 8;
+// From here on hosts may use the formats of 0.7.0 that a host of 0.6.0 must not ignore.
+inline constexpr Version kNinthLevel = 9;
 
 struct Versions {
   Version oldest = 0;

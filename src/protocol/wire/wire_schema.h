@@ -9,6 +9,9 @@
 //   400-419 calls                     420-439 restarts and debts    440-459 rollouts and files
 //   460-479 guests                    480-499 requests and keys     500-519 copies
 //   520-539 backups                   560-579 damaged replicas
+// And wire version 9:
+//   600-619 ends and debts            620-639 jobs and roots        640-659 calls
+//   660-679 requests and keys         680-699 failovers             700-739 the network
 #pragma once
 
 #include "base/protobuf.h"
