@@ -1,4 +1,4 @@
-"""Keeps what explains a crash of a guest or a server, and puts it in the report of the test that failed.
+"""Puts what explains a failure in its test's report: crashes, the hosts' last events, and where the logs are.
 
 conftest.py loads it. The files stay in the cluster's folder.
 """
@@ -18,6 +18,7 @@ from harness import BUILD
 PATIENCE_S = 20  # For each command, since the cluster may be past answering.
 MOST_GUESTS = 3
 SHOWN_LINES = 50
+SHOWN_EVENTS = 30
 LAST_WORDS = re.compile(r"^(fatal error: |panic: |SIG[A-Z]+: |Traceback |keel: the guest )", re.MULTILINE)
 # No test asks for these, and a test may well pass after one: the VM resumes, or its policy restarts it.
 RUNNERS_OWN_FAULT = re.compile(r"wrong patch|no patch|runner got signal")
@@ -25,7 +26,8 @@ GO_RUNTIMES_CRASH = re.compile(r"^(fatal error: (?!.*(out of memory|cannot alloc
                                re.MULTILINE)
 BENCHS_FOLDER = re.compile(r" are in (\S+/keel-bench-\w+)")  # `keel bench` runs a cluster of its own.
 
-watches = []
+watches = []  # Of the clusters that run.
+watched = []  # Of all that the present test has started.
 
 # A sanitized program dumps no core, but can add an abort's backtrace to the sanitizer's reports.
 for variable in os.environ.keys() & {"ASAN_OPTIONS", "TSAN_OPTIONS"}:
@@ -66,6 +68,10 @@ def describe_core(core):
     return f"{describe_server(core.parent)}\nIt left {core}\n{backtrace(ran[1], core) if ran else ''}"
 
 
+def describe_event(one):
+    return f"{one['time_ns'] / 1e9:.3f} {one['host']}: {one['kind']}, {one.get('vm')}: {one.get('detail')}"
+
+
 class Watch:
     def __init__(self, cluster):
         self.cluster = cluster
@@ -75,17 +81,21 @@ class Watch:
     def keel(self, *arguments):
         return output_of(BUILD / "bin/keel", "--profile", self.cluster.profile, *arguments)
 
-    def ends(self):
+    def events(self, *kinds):
         """Some tests damage or remove the logs of events, so this reads what it can."""
+        wanted = [f'"kind":"{kind}"'.encode() for kind in kinds] or [b'"kind":']
         events = []
         for log in self.cluster.directory.glob("servers/*/log/events.jsonl"):
             with suppress(OSError):
                 for line in log.read_bytes().splitlines() if log.is_file() else []:
-                    if b'"kind":"guest_exited"' in line or b'"kind":"runner_failed"' in line:
+                    if any(kind in line for kind in wanted):
                         with suppress(ValueError):
                             events.append(json.loads(line))
-        return sorted((one for one in events if one["detail"] != "code 0, signal 0"),
-                      key=lambda one: one["time_ns"])
+        return sorted(events, key=lambda one: one["time_ns"])
+
+    def ends(self):
+        ends = self.events("guest_exited", "runner_failed")
+        return [one for one in ends if one["detail"] != "code 0, signal 0"]
 
     def has_crash_that_no_test_asks_for(self):
         ends = self.ends()
@@ -119,8 +129,7 @@ class Watch:
             ends = self.ends()
             guests = list(dict.fromkeys(one["vm"] for one in ends if one["kind"] == "guest_exited"))
             self.report = "\n".join([
-                *(f"{one['time_ns'] / 1e9:.3f} {one['host']}: {one['kind']}, {one['vm']}: {one['detail']}"
-                  for one in ends[-SHOWN_LINES:]),
+                *map(describe_event, ends[-SHOWN_LINES:]),
                 *map(self.describe_guest, guests[-MOST_GUESTS:]),
                 *map(describe_core, cores_in(self.cluster.directory))])
         return self.report
@@ -130,6 +139,7 @@ class Watch:
 def watching(cluster):
     """For as long as the cluster runs."""
     watches.append(watch := Watch(cluster))
+    watched.append(watch)
     try:
         yield
         assert not watch.has_crash_that_no_test_asks_for(), "a server, a runner or Go's runtime crashed"
@@ -144,10 +154,22 @@ def watching(cluster):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
-    if not report.failed or not hasattr(report.longrepr, "addsection"):
-        return
+    if report.failed and hasattr(report.longrepr, "addsection"):
+        explain(report, item, call)
+    if report.when == "teardown":
+        watched.clear()
+
+
+def explain(report, item, call):
+    """CI keeps only what it prints, so the report has the last events too."""
+    if watched:
+        last = map(describe_event, watched[-1].events()[-SHOWN_EVENTS:])
+        report.longrepr.addsection(f"The last events before {call.stop:.3f}", "\n".join(last))
     found = [watch.examine() for watch in watches]
     for folder in set(BENCHS_FOLDER.findall(f"{call.excinfo.value}")):
         found += map(describe_core, cores_in(Path(folder, "cluster")))
     if any(found):
         report.longrepr.addsection("What ended", "\n".join(found))
+    for folder in [watch.cluster.directory for watch in watched] or [item.funcargs.get("tmp_path")]:
+        if folder:
+            report.longrepr.addsection("Logs", f"The logs are in {folder}")

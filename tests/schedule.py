@@ -13,6 +13,8 @@ from xdist.scheduler import LoadScheduling
 
 from harness import BUILD
 
+ON_OWN_CORES = ("alone", "apart", "timed")
+
 # Only how well the workers are used depends on these.
 LONG_S = 20
 USUAL_S = 4
@@ -31,7 +33,7 @@ def is_alone(item):
 
 
 def part_of(item):
-    return next((mark for mark in ("alone", "apart") if item.get_closest_marker(mark)), "together")
+    return next((mark for mark in ON_OWN_CORES if item.get_closest_marker(mark)), "together")
 
 
 def fills_the_disk(item):
@@ -88,17 +90,18 @@ class Recorder:
 
 
 def pytest_addoption(parser):
-    parser.addoption("--part", choices=["together", "apart", "alone"],
-                     help="only the tests with that mark, on cores of their own, or those with neither")
+    parser.addoption("--part", choices=["together", *ON_OWN_CORES],
+                     help="only the tests with that mark, on cores of their own, or those with none")
     parser.addoption("--record-durations", action="store_true", help="rewrites tests/durations.txt")
 
 
 def pytest_configure(config):
     config.addinivalue_line(
         "markers", "alone(disk=False): can saturate its cores, so shares them with no test; or the disk too")
-    config.addinivalue_line("markers", "apart: times answers in its own process, which must not starve")
+    config.addinivalue_line("markers", "timed: has a limit of a few seconds, so gets cores of its own")
+    config.addinivalue_line("markers", "apart: likewise, and keeps its files on a real disk")
     worker = getattr(config, "workerinput", None)
-    if worker and config.getoption("part") in ("apart", "alone"):
+    if worker and config.getoption("part") in ON_OWN_CORES:
         take_own_cores(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
     if not worker and config.getoption("record_durations"):
         config.pluginmanager.register(Recorder())

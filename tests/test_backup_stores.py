@@ -246,6 +246,7 @@ def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_on
     assert books_in(store, c, "teller") == "sound 2"
 
 
+@pytest.mark.timed
 def test_the_store_keeps_within_ten_seconds_when_both_backups_lose_their_disks(start_cluster, tmp_path):
     c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
     (root := tmp_path / "root").mkdir()

@@ -97,6 +97,7 @@ def chains(tmp_path, drain_s, per_s, keys):
     return file
 
 
+@pytest.mark.timed
 def test_the_banks_delays_in_a_chain_count_only_in_the_clients_reply(tmp_path):
     report = bench(tmp_path, chains(tmp_path, drain_s=120, per_s=2, keys=2))
     assert 0 < report["p50_ms"] < 500 and 1500 < report["reply_p50_ms"] <= report["reply_p99_ms"]

@@ -31,6 +31,7 @@ def assert_replicas_agree(cluster, hosts):
     cluster.wait_for_vm("teller", agree)
 
 
+@pytest.mark.timed
 # A replica grants 1 s, every 0.1 s, and the holder counts on 0.94 s of that. None stands for a race that
 # either side may win. A freeze of no set length lasts until another host has claimed the VM.
 @pytest.mark.parametrize("freeze_s, lease_ends, replaced", [

@@ -126,6 +126,7 @@ def move_and_freeze_at(cluster, name, destination, step, victim):
     return time.time_ns()
 
 
+@pytest.mark.timed
 @pytest.mark.network_faults
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("role", ["source", "destination", "controller", "lease leader"])

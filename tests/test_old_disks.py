@@ -40,6 +40,7 @@ def test_a_backups_old_disk_and_a_laggard_wait_for_the_primary(cluster, old, beh
         cluster.dev("restart", "h1")
 
 
+@pytest.mark.timed
 @pytest.mark.no_stand_ins
 def test_the_primarys_old_disk_and_a_laggard_wait_for_the_third(cluster):
     with Load.start(cluster) as load:

@@ -5,6 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
+
 from test_files import PYTHON, STARTER, python_root
 from test_languages import output
 from test_run import keel_run
@@ -45,6 +47,7 @@ def test_a_daemon_copies_a_file_gives_up_root_and_finds_localhost(tmp_path):
     assert "at 127.0.0.1" in shown
 
 
+@pytest.mark.timed
 def test_a_host_answers_while_it_unpacks_a_large_folder(cluster, tmp_path):
     with tarfile.open(tmp_path / "root.tar", "w", format=tarfile.GNU_FORMAT) as tar:
         tar.add(STARTER, "app")

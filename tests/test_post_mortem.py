@@ -1,6 +1,7 @@
-"""A test in which something crashes fails, and its report says where. Each case has its own pytest."""
+"""A failure says why, and a crash fails its test and says where. Each case has its own pytest."""
 
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -18,6 +19,10 @@ package main
 import "unsafe"
 func main() { *(*int)(unsafe.Pointer(uintptr(0x3000000000))) = 1 }
 """
+
+
+def case_late(cluster):
+    assert not cluster.create_vm("teller"), "too late"
 
 
 def case_guest(cluster):
@@ -42,11 +47,23 @@ def case_daemon(cluster):
 def report_of(case, folder):
     # Without the schedule, whose lock this test holds.
     command = [sys.executable, "-m", "pytest", "-o", "python_functions=case_*", "-p", "no:schedule",
-               "-p", "no:cacheprovider", "--basetemp", folder / "case", f"{__file__}::{case.__name__}"]
+               "-p", "no:cacheprovider", "--basetemp", folder / "case", "--junit-xml", folder / "results.xml",
+               f"{__file__}::{case.__name__}"]
     done = subprocess.run(command, env=os.environ | {"PYTEST_PLUGINS": ""}, capture_output=True, text=True,
                           timeout=300)
     assert done.returncode == pytest.ExitCode.TESTS_FAILED, done.stdout + done.stderr
     return done.stdout
+
+
+def test_the_end_of_a_run_says_what_failed_and_why_and_where_its_logs_are(tmp_path):
+    report = report_of(case_late, tmp_path)
+    assert re.search(r"The last events before .*\n(.*\n)*.* h\d: resumed, teller", report), report
+    done = subprocess.run([sys.executable, "-m", "harness.count_results", tmp_path / "results.xml"],
+                          cwd=Path(__file__).parents[1] / "lab", capture_output=True, text=True)
+    name, reason, *_, line, logs, total = done.stdout.partition("== Results\n")[2].splitlines()
+    assert done.returncode == 1 and total == "0 passed, 1 failed", done
+    assert name.endswith(" case_late") and "too late" in reason and "test_post_mortem.py:" in line, done
+    assert Path(logs.split()[-1], "servers/h1/output.log").read_text()
 
 
 def test_a_crashed_guest_leaves_its_console_a_core_and_a_backtrace(tmp_path):

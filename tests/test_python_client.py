@@ -329,6 +329,7 @@ def test_requests_whose_connections_died_silently_do_not_queue_to_be_repeated(sc
     assert all(future.result() for future in [inbox.submit("x", timeout=10) for _ in range(60)])
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("script, target, waits", [
     ([SILENCE, 200], "/v1/vms/vm", True), ([503, 200], "/v1/vms/vm", False),
     ([SILENCE, 200], "/v1/vms/vm/inbox/a/1", False)], ids=str)
@@ -339,6 +340,7 @@ def test_a_call_returns_only_once_no_other_host_can_make_its_change(scripted, sc
     assert (time.monotonic() - began >= 3.3) == waits
 
 
+@pytest.mark.timed
 def test_an_answered_request_leaves_no_attempt_open_at_a_silent_host(scripted, given_up):
     client, _ = scripted(SILENCE, 200)
     client.inbox("vm", "a", patience=0.3).send("x")

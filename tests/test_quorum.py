@@ -22,6 +22,7 @@ def applied(cluster):
     return sum(entry["kind"] == "applied" for entry in cluster.audit())
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.no_stand_ins
 def test_a_primary_without_a_majority_pauses_says_why_and_resumes(cluster, fault):
@@ -103,6 +104,7 @@ def test_a_vm_with_two_silent_hosts_is_called_paused_once_they_are_declared_lost
     wait_for(lambda: cluster.get("/v1/status", ["h4"])["vms"]["paused"] == 1, "the status to agree")
 
 
+@pytest.mark.timed
 def test_a_lone_backup_waits_for_a_majority(cluster):
     cluster.create_vm("teller", hosts=MEMBERS)
     with Teller(cluster, "teller", via=["h3"]) as teller:
@@ -121,6 +123,7 @@ def test_a_lone_backup_waits_for_a_majority(cluster):
     assert tally(cluster, teller).exactly_once()
 
 
+@pytest.mark.timed
 def test_without_the_lease_store_vms_go_on_and_nothing_fails_over(cluster):
     cluster.create_vm("spared", hosts=["h2", "h3", "h4"])
     cluster.create_vm("teller", hosts=MEMBERS)
@@ -139,6 +142,7 @@ def test_without_the_lease_store_vms_go_on_and_nothing_fails_over(cluster):
     assert tally(cluster, spared, teller).exactly_once()
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("fault", [
     ["kill", "h2"],
     *(pytest.param(cut, marks=pytest.mark.network_faults) for cut in (

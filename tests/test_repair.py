@@ -116,6 +116,7 @@ def test_a_host_that_comes_back_on_another_replicas_rack_is_replaced_and_protect
     assert tally(cluster, teller).exactly_once()
 
 
+@pytest.mark.timed
 def test_a_host_that_comes_back_at_a_new_address_is_found_at_once(start_cluster):
     cluster = start_cluster(hosts=3)
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])

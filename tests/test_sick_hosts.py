@@ -49,18 +49,21 @@ def pays(cluster, *via, timeout=PROMISED_S):
     return cluster.send("teller", request, via=via, timeout=timeout).startswith("settled")
 
 
+@pytest.mark.timed
 def test_a_primary_that_reaches_neither_the_bank_nor_the_lease_store_lets_go(start):
     cluster = start()
     cluster.dev("partition", "h1", from_=["bank", "lease-store"])
     assert pays(cluster, "h2", "h3")
 
 
+@pytest.mark.timed
 def test_a_primary_that_cannot_reach_the_bank_lets_go(start):
     cluster = start()
     cluster.dev("partition", "h1", from_=["bank"])
     assert pays(cluster, "h2", "h3")
 
 
+@pytest.mark.timed
 def test_a_primary_behind_a_slow_link_lets_go(start):
     cluster = start()
     cluster.dev("slow-net", "h1", delay_ms=400)
@@ -103,6 +106,7 @@ def test_a_dead_backup_is_replaced_though_the_controller_is_distant(start_cluste
              f"members without {backup}", 40)
 
 
+@pytest.mark.timed
 def test_a_runner_that_a_debugger_holds_does_not_keep_its_vm(start):
     cluster = start(hosts=3)
     runner, = children_of(cluster.server("h1")["pid"])
@@ -143,6 +147,7 @@ def next_read_hung(thread):
         tracer.join()
 
 
+@pytest.mark.timed
 def test_a_primary_whose_reads_hang_lets_go(start_cluster):
     cluster = start_cluster(hosts=3)
     cluster.create_vm("reader", guest="probe", memory_mib=16, disk_mib=1, hosts=MEMBERS)
@@ -158,6 +163,7 @@ def test_a_primary_whose_reads_hang_lets_go(start_cluster):
         assert held.is_set()
 
 
+@pytest.mark.timed
 def test_a_rack_that_is_lost_during_a_change_of_members_is_not_awaited(start):
     cluster = start(hosts=6, racks=3)
     groups = [os.getpgid(cluster.server(host)["pid"]) for host in ("h1", "h4")]
@@ -287,6 +293,7 @@ def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster.wait_until_protected("new", timeout=5)
 
 
+@pytest.mark.timed
 def test_a_create_does_not_wait_for_a_disk_that_has_just_hung(start):
     cluster = start(hosts=4)
     for name, hosts in (("second", ["h2", "h1", "h3"]), ("third", ["h3", "h1", "h2"])):
@@ -308,6 +315,7 @@ def test_a_drain_hands_nothing_to_a_host_that_cannot_reach_the_bank(start):
     assert not cluster.events(kind="resumed", host="h3")
 
 
+@pytest.mark.timed
 def test_a_rebuild_that_a_hung_disk_would_hold_up_pauses_nothing(start):
     cluster = start()
     cluster.create_vm("other", hosts=["h1", "h2", "h4"])
@@ -320,6 +328,7 @@ def test_a_rebuild_that_a_hung_disk_would_hold_up_pauses_nothing(start):
     assert pays(cluster, "h1", "h2")
 
 
+@pytest.mark.timed
 def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_has(start, tmp_path):
     cluster = start(hosts=3)
     london = London(cluster, tmp_path / "london")  # It never starts.
@@ -386,6 +395,7 @@ def test_after_a_rebuild_a_vm_that_was_running_waits_for_no_outlet(start, tmp_pa
     assert pays(cluster, timeout=30)
 
 
+@pytest.mark.timed
 def test_a_distant_backup_does_not_hold_up_a_light_writer(start):
     cluster = start(hosts=3)
     cluster.create_vm("writer", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
@@ -397,6 +407,7 @@ def test_a_distant_backup_does_not_hold_up_a_light_writer(start):
         assert time.monotonic() < began + 8
 
 
+@pytest.mark.timed
 def test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file(start):
     cluster = start()
     time.sleep(1)  # The backups of a new VM take a moment to connect.
@@ -414,6 +425,7 @@ def test_a_primary_that_has_run_on_refills_two_emptied_backups(start):
     assert pays(cluster, "h1", timeout=8)
 
 
+@pytest.mark.timed
 def test_the_primary_is_the_survivor_beside_two_emptied_backups(start):
     cluster = start(hosts=3)
     cluster.keel("vm", "move", "teller", to="h3")
@@ -423,6 +435,7 @@ def test_the_primary_is_the_survivor_beside_two_emptied_backups(start):
     assert pays(cluster, "h3") if plan.status == 409 else json.loads(plan.body)["survivor"] == "h3"
 
 
+@pytest.mark.timed
 def test_a_vm_with_two_good_replicas_goes_on_without_the_lease_store(start):
     cluster = start(hosts=3)
     with Teller(cluster, "teller", via=["h1"]):

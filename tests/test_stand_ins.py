@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 
 from harness import Teller, tally, wait_for
 
@@ -26,6 +27,7 @@ def test_a_backup_that_returns_gets_its_seat_back_and_the_stand_in_is_deleted(st
     assert tally(cluster, teller).exactly_once()
 
 
+@pytest.mark.timed
 def test_a_vm_outlives_its_primary_while_a_backups_disk_is_stalled(start_cluster):
     cluster = start_cluster(stand_ins=True, repair_after=600)
     cluster.create_vm("teller", hosts=MEMBERS)
