@@ -58,8 +58,8 @@ def report_of(case, folder):
 def test_the_end_of_a_run_says_what_failed_and_why_and_where_its_logs_are(tmp_path):
     report = report_of(case_late, tmp_path)
     assert re.search(r"The last events before .*\n(.*\n)*.* h\d: resumed, teller", report), report
-    done = subprocess.run([sys.executable, "-m", "harness.count_results", tmp_path / "results.xml"],
-                          cwd=Path(__file__).parents[1] / "lab", capture_output=True, text=True)
+    done = subprocess.run([sys.executable, "lab/harness/count_results.py", tmp_path / "results.xml"],
+                          cwd=Path(__file__).parents[1], capture_output=True, text=True)
     name, reason, *_, line, logs, total = done.stdout.partition("== Results\n")[2].splitlines()
     assert done.returncode == 1 and total == "0 passed, 1 failed", done
     assert name.endswith(" case_late") and "too late" in reason and "test_post_mortem.py:" in line, done

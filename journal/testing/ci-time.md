@@ -77,3 +77,37 @@ A host asks whether it was removed only if nobody answers it. Asking also when t
 Some 520 tests shared a cluster with the others of their file, and which of them met depended on how they were handed to workers. A check for shared names and keys would have fired by the same chance,
 and a bank cannot be emptied under a VM that runs on. So each now has its own, which took 1.1 to 1.3 s to start on a busy machine. No assertion changed.
 Only the manual's examples and the tests of a released cluster's data still share a fixture that a cluster made.
+
+## Cores for the tests that judge time
+CI then failed on two runs of four, and took 1,154 s when it passed. A search of the tests' assertions found 47 cases with a limit of a few seconds, as low as 0.7 s, that ran among
+a dozen other clusters. Lint could also be moved onto all cores, with whatever else of its job was left, while tests marked `apart` still ran. And pytest keeps only three runs' folders, of which each stage made one.
+
+| Option | Trouble |
+|---|---|
+| Fixed cores for every worker | Under two for each, where a Java VM or a root of 200 MiB wants more for a while |
+| Mark the 47 `apart` | They would move from RAM to the disk, and be there when the benches begin to fill it |
+| Lint first, on all cores | It adds its serial part to a run that was 46 s short of the limit |
+| A stage of their own, `timed`, in RAM, on the quarter that was idle for half of the run | Chosen |
+
+On one worker's four cores the 47 passed in 441 s, while builds at idle priority kept the machine's load over 100. A run of the script on four cores, with tests that print their cores, showed that no two stages or pinned workers shared one.
+The whole run was not timed. These are worked out from `durations.txt` and the earlier runs, for 32 cores and warm caches:
+
+| Cores | Seconds |
+|---|---|
+| All | The builds 60 |
+| 8 | Unit tests 150, `apart` 345, `timed` 225 and lint 70, which end at 850 |
+| 24 | The rest 670, on 14 workers in place of 13, and `alone` 330, which end at 1,060 |
+
+Tests with a patience of 5 s or more for what takes under one stay among the rest. All tests still share the memory bus, and the two that run `apart` share the disk.
+
+These have failed now and then:
+
+| Test | Cause |
+|---|---|
+| The independent check, with 3.10 s | A primary that had let go held up the failover from a dead heir. Fixed in 06ba34ec |
+| The same, with 3.6 s | Unknown, since its logs were lost. The report now has the hosts' last events |
+| The same, on one shared core | A cluster and its twelve clients need more than that |
+| A recovery in `test_recovered_lines.py` | [A bug](../bugs/recovery/recover-refused-the-plan-that-it-had-shown.md), fixed |
+| Starts of etcd's members | [A bug](../bugs/operations/two-members-rejoined-at-once.md), fixed |
+| `test_audit.py` | It took a short copy for a whole one. Mended in 80f0c1d5 |
+| `test_nor_are_quick_ones_after_a_write` | From reading: a read that load delays for 0.4 s passes for a long poll, and Keel then takes the program for idle. The fault is that guess, and not the test |
