@@ -1,0 +1,39 @@
+// What the owner of a stack chooses.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory_resource>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace keel::tcp {
+
+using Secret = std::array<uint64_t, 2>;
+
+struct Settings {
+  Secret secret{};    // Must be random: it hides initial sequence numbers, timestamps and ports (RFC 6528).
+  size_t mtu = 1500;  // From 576 to kLargestPacket.
+
+  // The most for one connection. Each begins with 256 KiB, and gets more as it moves more.
+  size_t send_buffer = 4 * MiB;
+  size_t receive_buffer = 4 * MiB;
+  // For all bytes that are unacknowledged, unread or out of order. Beyond it each connection may still hold
+  // 4 KiB each way, so that those which are stuck cannot stop the rest.
+  size_t budget = 64 * MiB;
+  // At either limit the oldest incoming handshake gives way, unless a connection in TIME_WAIT can.
+  size_t most_connections = 65'536;
+  size_t most_handshakes = 1024;
+
+  Duration ack_delay = 5ms;  // A lone ACK costs a checkpoint, so it waits this long for a reply to carry it.
+  Duration least_timeout = 200ms;
+  Duration longest_timeout = 60s;
+  // A connection fails when so many repeats in a row get no answer. A pause of any length costs at most one.
+  int tries = 15;
+  int connect_tries = 7;
+
+  std::pmr::memory_resource* memory = std::pmr::new_delete_resource();  // For all that the stack allocates.
+};
+
+}  // namespace keel::tcp
