@@ -12,7 +12,7 @@ from pathlib import Path
 
 PRIVATE = re.compile(r"^namespace \{$.*?^\}  // namespace$", re.MULTILINE | re.DOTALL)
 DEFINITION = re.compile(r"^(?:struct|class) (\w+) [{:f]|^constexpr [^=(]* (k\w+) ?[={]"
-                        r"|^\S+ (list|remove|describe_loss)\(", re.MULTILINE)
+                        r"|^\S+ (list|remove|describe_loss|lacks_primary)\(", re.MULTILINE)
 
 
 def rename(file: Path, name: str, new: str) -> None:
