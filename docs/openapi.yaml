@@ -229,6 +229,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/safe_to_end"
         - $ref: "#/components/parameters/own_grace_ms"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
@@ -305,6 +306,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/safe_to_end"
         - $ref: "#/components/parameters/own_grace_ms"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
@@ -326,6 +328,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/safe_to_end"
         - $ref: "#/components/parameters/own_grace_ms"
       responses: *recorded
   /v1/vms/{vm}/calls:
@@ -1305,6 +1308,7 @@ components:
     run: {name: run, in: query, description: The name of a job's run, schema: {$ref: "#/components/schemas/Name"}}
     own_grace_ms: {name: own_grace_ms, in: query, description: "The grace that this release gets from a later restart without `grace_ms`, or empty for the default", schema: {type: string}}
     reconciles: {name: reconciles, in: query, description: The program sees to earlier programs' swaps itself, schema: {type: boolean}}
+    safe_to_end: {name: safe_to_end, in: query, description: "When a program that has paid may be ended, or empty to withdraw that", schema: {enum: [between-requests, on-exit, ""]}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
     start_within_ms: {name: start_within_ms, in: query, description: A restart fails unless a program with a port listens by then, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
     up_after_ms: {name: up_after_ms, in: query, description: A program without a port counts as up after this long. 0 skips the rehearsal, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
@@ -1382,6 +1386,7 @@ components:
             run: {type: [string, "null"], description: A name that Keel made begins with _}
             not_run: {type: boolean, description: That run or an undeclared job's work had started before this release was loaded}
             reconciles: {type: boolean}
+            safe_to_end: {enum: [between-requests, on-exit, null]}
             own_grace_ms: {type: integer}
             root: {type: [string, "null"], description: The id of the root that it was last given}
         restart_failure: {type: [string, "null"], description: Why the latest restart failed}

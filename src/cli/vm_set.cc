@@ -1,6 +1,7 @@
 // keel vm set
 #include "cli/cli.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 
 namespace keel::cli {
 namespace {
@@ -13,10 +14,11 @@ struct Options {
 };
 
 Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_concurrency) {
-  const auto& [kind, run, reconciles, grace] = options.declarations;
-  const bool declares = kind || run || reconciles;
+  const auto& [kind, run, reconciles, grace, safe_to_end] = options.declarations;
+  const bool declares = kind || run || reconciles || safe_to_end;
   if (!declares && !sets_concurrency && !options.prefer_site)
-    return fail(Errc::invalid, "give --concurrency, --prefer-site, --kind or --reconciles");
+    return fail(Errc::invalid,
+                "give --concurrency, --prefer-site, --safe-to-end, --kind, --run or --reconciles");
   Result<Json> answer;
   std::string text;  // What has been done.
   if (declares) {
@@ -60,6 +62,16 @@ CLI::Option* add_concurrency_option(CLI::App& command, uint32_t& concurrency) {
 }
 
 void add_declaration_options(CLI::App& command, Declarations& declarations) {
+  command
+      .add_option_function<std::string>(
+          "--safe-to-end",
+          [&declarations](const std::string& when) { declarations.safe_to_end = when == "none" ? "" : when; },
+          "When a program that has paid may be ended: between-requests if it pays only while it serves one, "
+          "on-exit if it finishes its work at SIGTERM and then exits with 0, or none")
+      ->type_name("WHEN")
+      ->check(CLI::IsMember(std::vector<std::string>{std::string(declared::kBetweenRequests),
+                                                     std::string(declared::kOnExit), "none"})
+                  .description(""));
   command
       .add_option_function<std::string>(
           "--kind",

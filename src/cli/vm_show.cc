@@ -135,6 +135,8 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
   }
   if (const Json kind = program.value("kind", Json()); !kind.is_null())
     rows.push_back({"kind", word(kind) + (kind == "job" ? "; its run is " + word(program.at("run")) : "")});
+  if (const Json when = program.value("safe_to_end", Json()); !when.is_null())
+    rows.push_back({"safe to end", word(when)});
   if (program.value("reconciles", false)) rows.push_back({"reconciles", "yes"});
   if (program.at("outgrown")) rows.push_back({"outgrown", "it has the old sizes until it is restarted"});
   if (const Json port = program.value("http", Json()); !port.is_null())

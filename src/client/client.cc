@@ -78,6 +78,7 @@ std::string declaration_parameters(const Declarations& declarations) {
   if (declarations.reconciles) query += fmt::format("&reconciles={}", *declarations.reconciles);
   if (const auto& grace = declarations.grace)
     query += "&own_grace_ms=" + (*grace ? std::to_string(**grace / 1ms) : "");
+  if (declarations.safe_to_end) query += "&safe_to_end=" + url_escape(*declarations.safe_to_end);
   return query;
 }
 

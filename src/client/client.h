@@ -15,6 +15,7 @@ struct Declarations {
   std::optional<std::string> run;
   std::optional<bool> reconciles;
   std::optional<std::optional<Duration>> grace;  // The release's own, or that it has none. It needs level 8.
+  std::optional<std::string> safe_to_end;        // "between-requests" or "on-exit", or empty for neither.
 };
 
 struct VmSpec {

@@ -101,6 +101,14 @@ std::optional<Duration> read_wait(const TomlTable& in, std::string_view key) {
   return in.has(key) ? std::optional(seconds(in.within<double>(key, 0, 3600))) : std::nullopt;
 }
 
+std::optional<std::string> read_safe_to_end(const TomlTable& in) {
+  std::optional<std::string> when = in.find<std::string>("safe_to_end");
+  if (when && when != declared::kBetweenRequests && when != declared::kOnExit)
+    in.reject("safe_to_end",
+              fmt::format(R"(must be "{}" or "{}")", declared::kBetweenRequests, declared::kOnExit));
+  return when;
+}
+
 WantedHostnames read_hostnames(const TomlTable& in, const Declaration& declared) {
   WantedHostnames wanted{in.is_text("expose") ? std::vector{in.get<std::string>("expose")}
                                               : in.get<std::vector<std::string>>("expose", {})};
@@ -159,6 +167,7 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.health = in.find<std::string>("health");
   spec.declarations = {in.find<std::string>("kind"), in.find<std::string>("run"),
                        in.find<bool>("reconciles")};
+  spec.declarations.safe_to_end = read_safe_to_end(in);
   spec.up_after = read_wait(in, "up_after_s");
   declared.grace = read_wait(in, "grace_s");
   spec.start_within = read_wait(in, "start_within_s");
@@ -186,8 +195,12 @@ bool Declaration::runs_again() const {
   return spec.declarations.kind == declared::kWorker || spec.restart == restart_policy::kAlways;
 }
 
-Declarations in_full(Declarations given) {
-  return {given.kind.value_or(""), std::move(given.run), given.reconciles.value_or(false), given.grace};
+Declarations in_full(Declarations given, const Json& program) {
+  // A host of 0.6.0 refuses this parameter, even if it is empty.
+  if (!given.safe_to_end && !program.value("safe_to_end", Json()).is_null()) given.safe_to_end = "";
+  given.kind = given.kind.value_or("");
+  given.reconciles = given.reconciles.value_or(false);
+  return given;
 }
 
 Result<std::vector<Declaration>> read_declarations(const fs::path& file) {

@@ -23,8 +23,9 @@ struct Declaration {
   bool runs_again() const;  // As a worker, or by its policy.
 };
 
-// With the defaults spelt out, since a VM keeps a declaration that it is not given.
-Declarations in_full(Declarations given);
+// With the defaults spelt out, since a VM keeps a declaration that it is not given. `program` is that field
+// of the VM.
+Declarations in_full(Declarations given, const Json& program);
 
 // It reads the programs and secrets too.
 Result<std::vector<Declaration>> read_declarations(const std::filesystem::path& file);

@@ -82,10 +82,11 @@ std::vector<std::string> other_settings(const Json& program, const Json& wanted)
 
 bool has_other_declarations(const Json& vm, const Declaration& declared) {
   const Json& program = vm.at("program");
-  const Declarations wanted = in_full(declared.spec.declarations);
+  const Declarations wanted = in_full(declared.spec.declarations, program);
   const Json kind = program.value("kind", Json());
   return (kind.is_null() ? Json("") : kind) != *wanted.kind ||
          program.value("reconciles", false) != wanted.reconciles ||
+         (wanted.safe_to_end && program.value("safe_to_end", Json()) != *wanted.safe_to_end) ||
          (wanted.grace && *wanted.grace != own_grace(vm));
 }
 
@@ -166,7 +167,7 @@ Result<> compare(ApiClient& api, Step& step) {
 
 Result<> declare(ApiClient& api, const Step& step) {
   if (!step.declares) return {};
-  const Declarations all = in_full(step.declared->spec.declarations);
+  const Declarations all = in_full(step.declared->spec.declarations, step.now.at("program"));
   // A release that is about to be replaced keeps its own grace, and is no more able to reconcile than it was.
   return api.declare_vm(step.name, step.replaces.empty() ? all : Declarations{.kind = all.kind})
       .map([](const Json&) {});
@@ -226,10 +227,12 @@ std::vector<std::string> Step::changes() const {
   if (sets_site)
     all.push_back(spec.prefer_site.empty() ? "prefer no site" : "prefer site " + spec.prefer_site);
   if (declares) {
-    const Declarations wanted = in_full(spec.declarations);
-    all.push_back(fmt::format("declare {}{}{}", wanted.kind->empty() ? "no kind" : "a " + *wanted.kind,
-                              wanted.run && !is_job(now) ? " whose present run is " + *wanted.run : "",
-                              *wanted.reconciles ? ", and that it reconciles" : ""));
+    const Declarations wanted = in_full(spec.declarations, now.at("program"));
+    all.push_back(
+        fmt::format("declare {}{}{}{}", wanted.kind->empty() ? "no kind" : "a " + *wanted.kind,
+                    wanted.run && !is_job(now) ? " whose present run is " + *wanted.run : "",
+                    wanted.safe_to_end.value_or("").empty() ? "" : ", safe to end " + *wanted.safe_to_end,
+                    *wanted.reconciles ? ", and that it reconciles" : ""));
   }
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));

@@ -17,7 +17,7 @@ struct Step {
   Json labels = Json::object();           // To set, or with null to remove.
   bool sets_concurrency = false;
   bool sets_site = false;
-  bool declares = false;  // Its kind, grace or `reconciles` changes, with no restart or before one.
+  bool declares = false;  // Its declarations change, with no restart or before one.
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.
   bool has_run = false;               // It gets the declared job without running it again.

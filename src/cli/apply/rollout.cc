@@ -23,7 +23,7 @@ void remove_the_rest(VmSpec& spec, const Json& program) {
   if (!spec.health && !program.value("health", Json()).is_null()) spec.health = "";
   for (const auto& [name, value] : program.at("env").items()) spec.environment.emplace(name, nullptr);
   for (const Json& name : program.at("secrets")) spec.secrets.emplace(name.get<std::string>(), nullptr);
-  spec.declarations = in_full(spec.declarations);
+  spec.declarations = in_full(spec.declarations, program);
 }
 
 // A VM with clients shows best whether a release works, and a stopped one shows nothing.

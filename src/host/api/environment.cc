@@ -109,8 +109,20 @@ Result<> change_policy(Variables& variables, const std::string& policy) {
   return {};
 }
 
+Result<> change_safe_to_end(Variables& variables, const std::string& when) {
+  if (!when.empty() && when != declared::kBetweenRequests && when != declared::kOnExit)
+    return fail(Errc::invalid, "safe_to_end must be {} or {}, or empty for neither",
+                declared::kBetweenRequests, declared::kOnExit);
+  variables.erase(declared::kSafeToEndVariable);
+  if (!when.empty()) variables[declared::kSafeToEndVariable] = when;
+  return {};
+}
+
 // After the port and the policy, on which a kind depends.
 Result<> change_declarations(Variables& variables, const Declarations& given) {
+  if (given.safe_to_end) {
+    if (Result<> changed = change_safe_to_end(variables, *given.safe_to_end); !changed) return changed;
+  }
   if (given.reconciles) variables.erase(declared::kReconcilesVariable);
   if (given.reconciles == true) variables[declared::kReconcilesVariable] = "1";
   if (given.grace) variables.erase(declared::kGraceVariable);
@@ -153,6 +165,7 @@ Environment note_http_outlets(const OutletNames& known, const Environment& envir
 
 Result<Declarations> read_declarations(const Exchange& exchange) {
   Declarations given{exchange.parameter("kind"), exchange.parameter("run")};
+  given.safe_to_end = exchange.parameter("safe_to_end");
   const Result<bool> reconciles = exchange.flag("reconciles");
   if (!reconciles) return pass_on(reconciles);
   if (exchange.parameter("reconciles")) given.reconciles = *reconciles;

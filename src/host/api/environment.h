@@ -21,7 +21,7 @@ struct Settings {
 
 Settings settings_of(const VmSpec& spec);
 
-// What the parameters `kind`, `run` and `reconciles` make of `old`.
+// What the parameters `kind`, `run`, `reconciles`, `own_grace_ms` and `safe_to_end` make of `old`.
 Result<Environment> redeclare(const Exchange& exchange, const Environment& old);
 // The same for a new program, with `env`, `secrets`, `http`, `health`, `outlets` and `restart` too.
 // `http_outlets` are the host's.

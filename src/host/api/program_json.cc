@@ -107,6 +107,8 @@ Json program_json(const ProgramStatus& status) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
     out.update(environment_json(status.environment));
     if (const auto grace = declared::grace(status.environment)) out["own_grace_ms"] = grace->count();
+    const auto safe_to_end = variable_in(status.environment, declared::kSafeToEndVariable);
+    out["safe_to_end"] = safe_to_end ? Json(*safe_to_end) : Json();
     out["root"] = status.knows_root ? root_json(status.environment) : Json();
   }
   return out;

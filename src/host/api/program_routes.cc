@@ -229,7 +229,7 @@ void add_program_routes(Router& router, const Services& services) {
       "memory_mib",  "disk_mib",        "key_room_mib", "args",    "argv",        "env",
       "http",        "outlets",         "restart",      "program", "secrets",     "labels",
       "up_after_ms", "start_within_ms", "own_grace_ms", "hosts",   "prefer_site", "request",
-      "health",      "concurrency",     "kind",         "run",     "reconciles"};
+      "health",      "concurrency",     "kind",         "run",     "reconciles",  "safe_to_end"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),

@@ -80,8 +80,12 @@ std::string digest_of(const NewProgram& with) {
 
 // With the settings that 0.5.0 left out.
 uint64_t full_hash_of(const Exchange& exchange, const NewProgram& with) {
-  return hash64(encode(std::vector{exchange.parameter("whole_root"), exchange.parameter("own_grace_ms")}),
-                hash_of(exchange, with.program, digest_of(with)));
+  const uint64_t id =
+      hash64(encode(std::vector{exchange.parameter("whole_root"), exchange.parameter("own_grace_ms")}),
+             hash_of(exchange, with.program, digest_of(with)));
+  // Without this it is the id that a host of 0.6.0 gives the same request.
+  const std::optional<std::string> safe_to_end = exchange.parameter("safe_to_end");
+  return safe_to_end ? hash64(encode(*safe_to_end), id) : id;
 }
 
 // A repeat may reach a host of 0.5.0, or follow an attempt that did, and must then have the id which that
@@ -328,7 +332,7 @@ void add_restart_routes(Router& router, const Services& services) {
   router.add({"POST",
               "/v1/vms/{vm}/declare",
               on_core(services, declare),
-              {"kind", "run", "reconciles", "own_grace_ms"}});
+              {"kind", "run", "reconciles", "own_grace_ms", "safe_to_end"}});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/precedent",
               .handler = on_core(services, find_precedent),
@@ -337,15 +341,15 @@ void add_restart_routes(Router& router, const Services& services) {
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
-              .parameters = {"args",     "argv",        "env",
-                             "http",     "outlets",     "restart",
-                             "program",  "request",     "finish_within_ms",
-                             "grace_ms", "up_after_ms", "start_within_ms",
-                             "back",     "secrets",     "spare_requests",
-                             "health",   "root",        "whole_root",
-                             "once",     "probe",       "kill",
-                             "kind",     "run",         "reconciles",
-                             "rollout",  "own_grace_ms"},
+              .parameters = {"args",     "argv",         "env",
+                             "http",     "outlets",      "restart",
+                             "program",  "request",      "finish_within_ms",
+                             "grace_ms", "up_after_ms",  "start_within_ms",
+                             "back",     "secrets",      "spare_requests",
+                             "health",   "root",         "whole_root",
+                             "once",     "probe",        "kill",
+                             "kind",     "run",          "reconciles",
+                             "rollout",  "own_grace_ms", "safe_to_end"},
               .max_body = limits::kRootChanges});
 }
 

@@ -6,6 +6,8 @@
 #include <chrono>
 
 #include "protocol/program/environment.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/program/restart_policy.h"
 
 namespace keel::declared {
 
@@ -13,6 +15,7 @@ inline constexpr const char* kKindVariable = "KEEL_KIND";
 inline constexpr const char* kRunVariable = "KEEL_RUN";  // Only a name that the operator gave.
 inline constexpr const char* kReconcilesVariable = "KEEL_RECONCILES";
 inline constexpr const char* kGraceVariable = "KEEL_GRACE_MS";
+inline constexpr const char* kSafeToEndVariable = "KEEL_SAFE_TO_END";
 
 // The kinds of a program without a port.
 inline constexpr std::string_view kJob = "job";        // Each of its runs starts at most once.
@@ -33,6 +36,30 @@ inline bool reconciles(const Environment& environment) {
   return variable_in(environment, kReconcilesVariable).has_value();
 }
 
+// When a program that has paid can be ended without leaving a transfer half done.
+enum class SafeToEnd : uint8_t {
+  undeclared,
+  between_requests,  // It pays only for a request, and finishes before it answers. It need not have a port.
+  on_exit,           // It exits with 0 only when each transfer is finished and recorded, as SIGTERM makes it.
+};
+inline constexpr std::string_view kBetweenRequests = "between-requests";
+inline constexpr std::string_view kOnExit = "on-exit";
+
+// A value from a later release promises nothing that this one could check.
+inline SafeToEnd safe_to_end(const Environment& environment) {
+  const std::optional<std::string> text = variable_in(environment, kSafeToEndVariable);
+  return text == kBetweenRequests ? SafeToEnd::between_requests
+         : text == kOnExit        ? SafeToEnd::on_exit
+                                  : SafeToEnd::undeclared;
+}
+
+// A program without a port is a job, unless something says that it may be started again.
+inline bool counts_as_job(const Environment& environment) {
+  if (const std::string given = kind(environment); !given.empty()) return given == kJob;
+  return http_guest::port_in(environment) == 0 && restart_policy::of(environment) == restart_policy::kNever &&
+         !variable_in(environment, kSafeToEndVariable);
+}
+
 // How long it may need after SIGTERM, whatever comes to replace it.
 inline std::optional<std::chrono::milliseconds> grace(const Environment& environment) {
   const std::string text = variable_in(environment, kGraceVariable).value_or("");
@@ -45,7 +72,7 @@ inline void remove_all(Environment& environment) {
   std::erase_if(environment, [](const std::string& text) {
     const std::string_view name = std::string_view(text).substr(0, text.find('='));
     return name == kKindVariable || name == kRunVariable || name == kReconcilesVariable ||
-           name == kGraceVariable;
+           name == kGraceVariable || name == kSafeToEndVariable;
   });
 }
 
