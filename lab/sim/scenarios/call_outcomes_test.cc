@@ -80,6 +80,66 @@ TEST_F(CallOutcomes, ASuccessorWaitsForTheReportOfAPrimaryThatLives) {
   EXPECT_EQ(told(order, 15s), kPaid);
 }
 
+TEST_F(CallOutcomes, TheDoubtComesWithinASecondOfTheSendersDeath) {
+  wait(6s);  // Leases are short by then.
+  const uint32_t plain = slow_call({});
+  const uint32_t keyed = slow_call({.payment = 1, .keyed = true}, 200ms);
+  A.lose_power();
+  EXPECT_EQ(told(plain, 1s), kInDoubt);
+  EXPECT_EQ(told(keyed, 200ms), kPaid);
+  EXPECT_EQ(std::pair(arrivals(), applied(1)), std::pair(size_t{1}, size_t{1}));
+}
+
+TEST_F(CallOutcomes, ASenderWhoseDaemonHasRestartedIsNotAwaitedForLong) {
+  const uint32_t order = slow_call({});
+  A.crash();
+  A.start();
+  ASSERT_TRUE(within(kPromised, [&] { return running_on() != nullptr; }));
+  EXPECT_EQ(told(order, 1s), kInDoubt);
+}
+
+TEST_F(CallOutcomes, MovesAwayFromAllWhoKnewTheSenderLeaveNoDoubt) {
+  const uint32_t order = slow_call({}, 14s);
+  for (Host* host : {&D, &E, &B, &D, &E}) {
+    ASSERT_TRUE(move_to(*host));
+    wait(1300ms);
+  }
+  EXPECT_EQ(told(order, 14s), kPaid);
+}
+
+// A service with two places, both held by requests that wait for a bank without keys.
+class HeldPlaces : public Calling {
+ protected:
+  void SetUp() override {
+    world.habits.relays = true;
+    launch(name, {A.name, B.name, C.name});
+    wait(6s);
+    receiver.latency = 8s;
+    for (int place = 0; place < 2; ++place) clients.send(name, {.kind = Order::Kind::relay}, {&D});
+    wait(1s);
+    waiting = &clients.send(name, {.kind = Order::Kind::echo}, {&D});
+    ASSERT_FALSE(answered(*waiting, 1s));
+  }
+
+  const std::string name = fmt::format("{}0", kRing);
+  const Request* waiting = nullptr;
+};
+
+TEST_F(HeldPlaces, AreGivenUpWhileTheirCallsWaitForADeadSender) {
+  A.lose_power();
+  EXPECT_TRUE(answered(*waiting, kPromised));
+  EXPECT_EQ(count(EventKind::call_in_doubt), 0);
+  EXPECT_TRUE(within(1s, [&] { return !clients.first_open(); }));
+}
+
+TEST_F(HeldPlaces, StayHeldThroughAMove) {
+  operate.move(name, B.name);
+  EXPECT_FALSE(answered(*waiting, 3s));
+  EXPECT_EQ(vm(name).record().holder, B.name);
+  EXPECT_TRUE(answered(*waiting, 8s));
+  EXPECT_EQ(count(EventKind::call_in_doubt), 0);
+}
+
 TEST_F(CallOutcomes, LargeReportsTakeTurns) {
   constexpr size_t kCalls = 40;
   receiver.response_bytes = 100 * KiB;

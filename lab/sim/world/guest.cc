@@ -20,6 +20,7 @@ constexpr size_t kPreludeAt = 8;
 constexpr size_t kBooksAt = 16;
 constexpr uint32_t kUnasked = UINT32_MAX;
 constexpr uint64_t kForCaller = uint64_t{1} << 32;  // Added to another VM's payment, in place of an order.
+constexpr uint32_t kAtBank = 1U << 31;  // Added to a relay with no hops, which calls the outlet without keys.
 
 struct Slot {
   uint64_t ticket = 0;
@@ -195,6 +196,8 @@ void Guest::take_request(const GuestRequest& request) {
   scribble(order->pages);
   if (order->kind == Order::Kind::settle)
     return issue_swap(order->outlet % outlets_.size(), request.ticket, order->id);
+  if (order->kind == Order::Kind::relay && order->outlet == 0)
+    return relay(request.ticket, order->id + kAtBank, order->id);
   if (order->kind == Order::Kind::relay)
     return relay(request.ticket, order->id, order->id * kMostHops + order->outlet - 1);
   reply(request.ticket, order->id, "done");
@@ -242,7 +245,7 @@ void Guest::relay(uint64_t ticket, uint64_t order, uint32_t payment) {
   for (uint32_t slot = 0; slot < kMaxOpenSwaps; ++slot) {
     if (read<Slot>(kHome, relay_at(slot)).ticket != 0) continue;
     write(kHome, relay_at(slot), Slot{ticket, order});
-    return make_call(slot, {.payment = payment, .to_vm = true});
+    return make_call(slot, {.payment = payment, .to_vm = (order & kAtBank) == 0});
   }
   sim_.fail("the guest was given more requests than it has room for");
 }
@@ -250,7 +253,7 @@ void Guest::relay(uint64_t ticket, uint64_t order, uint32_t payment) {
 void Guest::end_relay(uint32_t slot) {
   const auto [ticket, order] = read<Slot>(kHome, relay_at(slot));
   write(kHome, relay_at(slot), Slot{});
-  const auto number = static_cast<uint32_t>(order);
+  const auto number = static_cast<uint32_t>(order) & ~kAtBank;
   order >= kForCaller ? respond(ticket, number) : reply(ticket, number, "relayed");
 }
 
@@ -269,7 +272,8 @@ void Guest::take_answer(const CallAnswer& answer) {
     audit_.released(epoch, "promise 1: a response reached another VM");
     if (number_after("Payment: ", epoch) != ticket.payment)
       sim_.fail("order {} got another's response", ticket.order);
-  } else if (habits_.relays && answer.offset == 0) {
+  } else if (habits_.relays && answer.offset == 0 &&
+             (read<Slot>(kHome, relay_at(ticket.order)).order & kAtBank) == 0) {
     sim_.fail("a relay got '{:.300}'", answer.piece.view());
   }
   if (!answer.is_last()) return;

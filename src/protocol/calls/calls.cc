@@ -60,6 +60,7 @@ void Calls::resume() {
     book_.put(std::move(call));
   }
   set_clock();
+  note_earlier_senders();
 }
 
 // Even a call that no holder had been allowed to send may have been sent in what is lost.

@@ -77,6 +77,8 @@ class Calls {
   void hand_over();  // It sends no more.
   // False if the report's sender must go on repeating it.
   bool on(const CallReport& report);
+  // How many requests may be waiting for calls whose sender has probably crashed.
+  size_t awaiting_silent_senders() const;
 
   // calls_to_vms.cc
   std::vector<Waits::Item> awaited_at_vms() const;  // With those whose answers are withheld.
@@ -220,6 +222,8 @@ class Calls {
   void store_answers();
 
   // calls_reports.cc
+  void note_earlier_senders();
+  Time silent_at(const CallSender& sender, bool report_follows) const;
   void keep_until_commit(const Call& call, const Attempt& attempt);
   void leave_flights();
   void leave_uncommitted();
@@ -270,6 +274,7 @@ class Calls {
   std::deque<CallReport> uncommitted_;
   size_t uncommitted_uncut_ = 0;
   std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
+  std::map<Generation, std::pair<CallSender, size_t>> unheard_;  // With the callers that wait for each.
   CallLanes lanes_;
   std::map<uint64_t, std::pair<CallId, Attempt>> withheld_;
   LongPolls polls_;

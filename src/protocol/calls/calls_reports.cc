@@ -4,9 +4,11 @@
 namespace keel {
 namespace {
 
-// For a sign of life from an earlier sender. A call with a key loses little by a resend.
-constexpr Duration kReportWait = 5s;
-constexpr Duration kReportWaitWithKey = 1500ms;
+// After an earlier sender's last sign of life. A program may serve nobody while its calls wait.
+constexpr Duration kReportWait = 1s - timing::kRetry;
+// A takeover may have waited out a lease for longer than that. The sender then has two heartbeats to show
+// life.
+constexpr Duration kLeastReportWait = 2 * timing::kHeartbeat + 2 * timing::kTick;
 
 }  // namespace
 
@@ -68,15 +70,46 @@ std::optional<Time> Calls::awaits_report_until(const Call& call) const {
   if (call.is_to_vm() || call.senders.empty() || is_mine(call) || open_.at(call.id).report_came ||
       (!call.report_follows && !call.key_header.empty()))
     return std::nullopt;
-  const auto reported = reported_at_.find(call.senders.back().generation);
-  const Time until = (reported != reported_at_.end() ? reported->second : began_) +
-                     (call.key_header.empty() ? kReportWait : kReportWaitWithKey);
+  const Time until = silent_at(call.senders.back(), call.report_follows);
   return context_.now() < until ? std::optional(until) : std::nullopt;
+}
+
+// A host whose daemon has restarted is heard, and has nothing to report. So only reports can put this off
+// for longer than the first wait.
+Time Calls::silent_at(const CallSender& sender, bool report_follows) const {
+  if (const auto reported = reported_at_.find(sender.generation); reported != reported_at_.end())
+    return reported->second + kReportWait;
+  const auto peer = context_.peers.find(sender.host);
+  const bool was_heard = peer != context_.peers.end() && peer->second.heard_at != kLongAgo;
+  if (!was_heard || report_follows) return began_ + kReportWait;
+  return std::clamp(peer->second.heard_at + kReportWait, began_ + kLeastReportWait, began_ + kReportWait);
+}
+
+// After a hand-over the sender lives, and its calls are merely slow.
+void Calls::note_earlier_senders() {
+  unheard_.clear();
+  size_t requests = journal_.state().open.size();
+  for (const auto& [id, open] : open_) {
+    const Call& call = *book_.find(id);
+    if (requests == 0 || call.callers.empty() || call.report_follows || !awaits_report_until(call)) continue;
+    auto& [sender, callers] = unheard_[call.senders.back().generation];
+    sender = call.senders.back();
+    ++callers;
+    --requests;
+  }
+}
+
+size_t Calls::awaiting_silent_senders() const {
+  size_t count = 0;
+  for (const auto& [generation, each] : unheard_)
+    count += context_.now() < silent_at(each.first, false) ? each.second : 0;
+  return count;
 }
 
 bool Calls::on(const CallReport& report) {
   if (handed_over_) return false;
   reported_at_[report.sender] = context_.now();
+  unheard_.erase(report.sender);
   const Attempt& attempt = report.attempt;
   if (attempt.delivery == Delivery::pending) return false;
   const Call* known = book_.find(report.call);

@@ -6,7 +6,8 @@ namespace keel {
 namespace {
 
 constexpr Duration kLongestWait = 500ms;
-constexpr Duration kBetweenLooks = 1s;
+// A new holder waits for under a second, and this host must find it in that time.
+constexpr Duration kBetweenLooks = 400ms;
 // Reports share a connection with heartbeats, so few bytes of each VM's may be on their way.
 constexpr size_t kLargeResponse = 1 * KiB;
 constexpr size_t kBytesOnTheirWay = 256 * KiB;
@@ -33,16 +34,31 @@ void LeftCalls::tick() {
     if (context_.now() >= left.due) send(left);
   }
   send_large_responses();
+  if (context_.now() >= next_sign_) show_life();
   if (!left_.empty() && context_.now() >= next_look_) look_for_holders();
 }
 
-// A report of an attempt that is pending keeps the holder waiting for it.
+// A report of an attempt that is pending keeps the holder waiting for all of that sender's.
+void LeftCalls::show_life() {
+  next_sign_ = left_.empty() ? kLongAgo : context_.now() + timing::kHeartbeat;
+  std::set<std::pair<VmId, Generation>> shown;
+  for (const auto& [name, left] : left_) {
+    if (shown.emplace(left.report.vm, left.report.sender).second) send_to_holder(left.vm_name, left.report);
+  }
+}
+
 void LeftCalls::send(Left& left) {
+  const Attempt& attempt = left.flight->attempt;
+  if (attempt.delivery == Delivery::pending || is_large(attempt)) return;
   const Time now = context_.now();
-  left.report.attempt = is_large(left.flight->attempt) ? Attempt{} : left.flight->attempt;
-  const bool is_urgent = left.report.attempt.delivery != Delivery::pending;
-  left.due = now + (is_urgent ? std::min(now - left.since, kLongestWait) : kLongestWait);
-  send_to_holder(left.vm_name, left.report);
+  left.due = now + std::min(now - left.since, kLongestWait);
+  send_with_attempt(left);
+}
+
+void LeftCalls::send_with_attempt(const Left& left) {
+  CallReport whole = left.report;
+  whole.attempt = left.flight->attempt;
+  send_to_holder(left.vm_name, whole);
 }
 
 void LeftCalls::send_large_responses() {
@@ -60,9 +76,7 @@ void LeftCalls::send_large_responses() {
     }
     left.whole_wait = std::clamp(2 * left.whole_wait, kLongestWait, kLongestWaitWhenLarge);
     left.whole_due = context_.now() + left.whole_wait;
-    CallReport whole = left.report;
-    whole.attempt = attempt;
-    send_to_holder(left.vm_name, whole);
+    send_with_attempt(left);
   }
 }
 

@@ -32,7 +32,7 @@ class LeftCalls {
  private:
   struct Left {
     std::string vm_name;
-    CallReport report;
+    CallReport report;  // Its attempt stays pending.
     std::shared_ptr<Flight> flight;
     Time since;  // It was added, or its attempt ended.
     Time due = kLongAgo;
@@ -41,13 +41,16 @@ class LeftCalls {
     Duration whole_wait{};  // 0 until then.
   };
 
+  void show_life();
   void send(Left& left);
+  void send_with_attempt(const Left& left);
   void send_large_responses();
   void send_to_holder(const std::string& vm_name, const CallReport& report);
   void look_for_holders();
 
   Context& context_;
   std::map<std::tuple<VmId, CallId, Generation>, Left> left_;
+  Time next_sign_ = kLongAgo;
   Time next_look_ = kLongAgo;
   Lifetime life_;
 };

@@ -22,6 +22,7 @@ Places Primary::places() const {
   places.guarded = is_guarded(state) || needs_guard();
   for (const auto& [outlet, stream] : state.streams) places.open_swaps += stream.swaps.size();
   places.at_dead_outlets = overtaking_->stuck_at_most(state);
+  places.at_silent_hosts = calls_->awaiting_silent_senders();
   places.used_at_rest = used_at_rest_;
   return places;
 }

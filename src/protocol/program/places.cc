@@ -74,7 +74,7 @@ uint64_t Places::held(const Demand& demand) const {
 bool Places::has_place(const Demand& demand) const {
   const uint64_t all = held(demand);
   if (all <= count()) return true;
-  const uint64_t at_work = all - std::min(all - 1, at_dead_outlets);
+  const uint64_t at_work = all - std::min(all - 1, at_dead_outlets + at_silent_hosts);
   return at_work <= count() && at_work * (memory_bytes / count()) + kMemoryPerPlace <= free_bytes;
 }
 

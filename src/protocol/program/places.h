@@ -42,6 +42,8 @@ struct Places {
   uint64_t open_swaps = 0;
   uint64_t untaken = 0;       // Requests that it has been given.
   uint64_t used_at_rest = 0;  // Of its memory, when it last had no request.
+  // Requests that may be waiting to hear what a crashed primary did with their calls.
+  uint64_t at_silent_hosts = 0;
 
   uint64_t count() const;
   bool has_place(const Demand& demand) const;
