@@ -34,7 +34,7 @@ keel_test(protocol_test
           devices/awaited_pages_test.cc
           devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
-          records/place_test.cc holder/succession_test.cc
+          records/place_test.cc holder/succession_test.cc holder/lobby_test.cc
           calls/wait_graph_test.cc devices/used_numbers_test.cc
           calls/call_book_test.cc calls/call_print_test.cc calls/call_text_test.cc program/secrets_test.cc
   DEPS keel_protocol)

@@ -17,6 +17,15 @@ constexpr Duration kLongestLifetime = 24h * 3660;
 // Those that have taken little may use the space for open keys, down to this.
 constexpr size_t kAlwaysFree = 4 * MiB;
 
+size_t count_of(const auto& counts, uint32_t taker) {
+  const auto found = counts.find(taker);
+  return found != counts.end() ? found->second : 0;
+}
+
+void count_down(auto& counts, uint32_t taker) {
+  if (--counts.at(taker) == 0) counts.erase(taker);
+}
+
 }  // namespace
 
 KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw,
@@ -103,10 +112,8 @@ size_t KeyTable::least_free(KeyTakers::Taken taken) const {
 KeyTable::Room KeyTable::room(const Idempotency& request) const {
   KeyTakers::Taken taken = takers_.taken_by(request);
   if (table_.room() < least_free(taken)) return Room::full;
-  for (const auto& [ticket, open] : open_) {
-    taken.by_caller += open.caller == request.caller ? kHeldByOpenKey : 0;
-    taken.by_address += open.address == request.address ? kHeldByOpenKey : 0;
-  }
+  taken.by_caller += count_of(open_by_caller_, request.caller) * kHeldByOpenKey;
+  taken.by_address += count_of(open_by_address_, request.address) * kHeldByOpenKey;
   return table_.room() < (open_.size() + 1) * kHeldByOpenKey + left_for_others(taken)
              ? Room::held_by_open_keys
              : Room::free;
@@ -122,6 +129,8 @@ bool KeyTable::may_have_forgotten(const Idempotency& request) const {
 
 void KeyTable::admit(uint64_t ticket, Idempotency idempotency) {
   tickets_[idempotency.key] = ticket;
+  ++open_by_caller_[idempotency.caller];
+  ++open_by_address_[idempotency.address];
   open_[ticket] = std::move(idempotency);
 }
 
@@ -133,8 +142,15 @@ void KeyTable::taken(uint64_t ticket) {
 void KeyTable::withdraw(uint64_t ticket) {
   const auto closed = open_.extract(ticket);
   if (!closed) return;
-  tickets_.erase(closed.mapped().key);
-  ++closings_;
+  Idempotency& idempotency = closed.mapped();
+  tickets_.erase(idempotency.key);
+  count_down(open_by_caller_, idempotency.caller);
+  count_down(open_by_address_, idempotency.address);
+  if (closed_) closed_->push_back(std::move(idempotency.key));
+}
+
+std::vector<std::string> KeyTable::take_closed() {
+  return std::exchange(closed_ ? *closed_ : closed_.emplace(), {});
 }
 
 void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply) {

@@ -49,7 +49,8 @@ class KeyTable {
   void taken(uint64_t ticket);
   void withdraw(uint64_t ticket);  // It was not taken.
   void replied(uint64_t ticket, const std::optional<std::string>& reply);
-  uint64_t closings() const { return closings_; }  // Rises whenever a key stops being open.
+  // The keys that have stopped being open since the last call. None are noted before the first.
+  std::vector<std::string> take_closed();
 
   void keep_up();  // It may miss.
   void record();   // Before each checkpoint.
@@ -99,7 +100,9 @@ class KeyTable {
   bool must_record_clock_ = false;
   std::map<uint64_t, Idempotency> open_;  // By ticket.
   boost::unordered_flat_map<std::string, uint64_t> tickets_;
-  uint64_t closings_ = 0;
+  boost::unordered_flat_map<uint32_t, size_t> open_by_caller_;
+  boost::unordered_flat_map<uint32_t, size_t> open_by_address_;
+  std::optional<std::vector<std::string>> closed_;
   Duration first_expiry_{};  // The oldest key does not expire before this.
   Survey survey_;
   uint64_t moving_until_ = 0;  // The position before which live keys are being moved to the end.

@@ -252,7 +252,6 @@ class Primary {
   std::unique_ptr<Console> console_;
   Inbox inbox_;
   Lobby lobby_;
-  uint64_t lobby_news_ = 0;           // A sum of all that can end a wait there.
   CheckpointNumber tables_from_ = 0;  // The images have the tables' pages once they hold this.
   std::optional<Lifetime> tables_reading_;
   Duration tables_asked_at_{};  // By `leased_`.

@@ -43,8 +43,7 @@ void Primary::drive_tables() {
   InboxTables& tables = inbox_.tables();
   PageCache& pages = tables.pages();
   tables.keys().grow_to(local_.meta().sizes);
-  const uint64_t news = pages.supplies() + tables.keys().closings() + local_.meta().sizes.key_pages;
-  const bool all_get_a_turn = std::exchange(lobby_news_, news) != news || lobby_.empty();
+  const bool all_get_a_turn = lobby_.hear(pages.supplies(), local_.meta().sizes.key_pages);
   if (all_get_a_turn) pages.begin_round();
   // A hand-over waits for the log to come to rest.
   if (!handing_over_) tables.keep_up();
@@ -52,7 +51,7 @@ void Primary::drive_tables() {
   if (!handing_over_ && !journal_.state().import.open) {
     for (CallAnswer& answer : used_numbers_->read_pages()) offer(std::move(answer));
   }
-  if (all_get_a_turn && !lobby_.empty()) lobby_.attempt_all();
+  lobby_.attempt(tables.keys());
   if (all_get_a_turn && !tables_reading_) pages.trim(local_.applied());
   read_tables();
 }
