@@ -176,7 +176,11 @@ class Planner::Look {
   bool make_way_for_another_stand_in(const Vm& vm, const VmStatus& status) {
     if (!at_rest(*vm) || !vm->goal.stand_in) return false;
     const auto& [seat, stand_in] = *vm->goal.stand_in;
-    if (!vm->stand_in_has_seat_of(seat) || !away(seat)) return false;
+    // A host that has caught up is about to get its seat back, which frees the stand-in.
+    const auto owner = std::ranges::find(status.replicas, seat, &FollowerStatus::host);
+    const bool is_back =
+        !away(seat) && owner != status.replicas.end() && owner->state == ReplicaState::current;
+    if (!vm->stand_in_has_seat_of(seat) || is_back) return false;
     const auto lost = std::ranges::find_if(status.replicas, [&](const FollowerStatus& replica) {
       return vm->member_on(replica.host) != nullptr && replica.state == ReplicaState::unreachable &&
              away(replica.host);
@@ -185,7 +189,7 @@ class Planner::Look {
     Goal goal = with_replica_moved(vm->goal, seat, stand_in);
     // Without a host to call, the seat is better left for its owner to return to.
     if (!placer_.replacement(placer_.layout_of(*vm, goal), lost->host)) return false;
-    change(vm, std::move(goal), fmt::format("keeping {}: {} is away too", stand_in, lost->host));
+    change(vm, std::move(goal), fmt::format("keeping {}: {} is away", stand_in, lost->host));
     VmRecord kept = *vm;
     kept.goal = plan_.changes.back().goal;
     if (memory_.stand_ins_)

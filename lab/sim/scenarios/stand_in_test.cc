@@ -11,11 +11,16 @@ constexpr Duration kBeyondTheLease = 300ms;
 // The guest writes about 16 MiB a second.
 class StandIn : public Scenario {
  protected:
-  StandIn()
-      : Scenario({.through_wire = false,
-                  .habits = {.stirs_every = 20ms, .pages = 200, .places = 4096},
-                  .store = {.scrub_bytes_per_s = 0}},
-                 {4096, 4096}) {}
+  explicit StandIn(bool controller = false)
+      : Scenario(
+            [controller] {
+              sim::Setup setup{.through_wire = false,
+                               .habits = {.stirs_every = 20ms, .pages = 200, .places = 4096},
+                               .store = {.scrub_bytes_per_s = 0}};
+              setup.controller = controller;
+              return setup;
+            }(),
+            {4096, 4096}) {}
 
   void SetUp() override {
     Scenario::SetUp();
@@ -274,6 +279,28 @@ TEST_F(StandIn, OneThatTakesOverStays) {
   EXPECT_EQ(recover(), "");
   EXPECT_EQ(running_on(), &D);
   EXPECT_EQ(generation(), 2);
+}
+
+// How long the one disk has been slow when the other backup dies.
+class BesideASlowBackup : public StandIn, public testing::WithParamInterface<int> {
+ protected:
+  BesideASlowBackup() : StandIn(true) {}
+};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, BesideASlowBackup, testing::Values(0, 300, 1000, 2500, 5000));
+
+TEST_P(BesideASlowBackup, ADeadOneIsStoodInForAndThenBothAreReplaced) {
+  const uint64_t usual = cut_in(1s);
+  limit_disk(C, 512 * KiB);
+  wait(GetParam() * 1ms);
+  B.lose_power();
+  EXPECT_TRUE(within(1500ms, [&] { return count(EventKind::stand_in_recruited) > 0; }));
+  EXPECT_TRUE(within(5s, [&] { return counts(D) || counts(E); }));
+  EXPECT_TRUE(within(8s, [&] { return counts(D) && counts(E); }));
+  wait(1500ms);
+  EXPECT_GT(cut_in(3s), 3 * usual * 2 / 3);
+  EXPECT_EQ(generation(), 1);
+  C.disk.queue.reset();
+  EXPECT_EQ(recover(), "");
 }
 
 TEST_F(StandIn, NoneIsCalledWhileEveryMemberIsSlow) {

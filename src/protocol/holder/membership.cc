@@ -57,10 +57,19 @@ void Membership::advance(bool taking_over) {
   }
   if (change_->sent || (group_.proposal_is_durable() && group_.next_members_suffice())) {
     send_swap();
-  } else if (now - change_->began > kPatience + longest_round_trip()) {
+  } else if (now - change_->began > kPatience + longest_round_trip() && !awaits_slow_disk()) {
     end_change();
     next_try_ = now + timing::kLease;
   }
+}
+
+// With one member dead, the other stores a proposal only behind its backlog. A new one would queue again.
+bool Membership::awaits_slow_disk() const {
+  const std::vector<Member>& members = group_.record().members;
+  const auto is_heard = [this](const Member& member) {
+    return member.host == context_.self() || !context_.peers[member.host].silent(context_.now());
+  };
+  return std::ranges::count_if(members, is_heard) == 2 && group_.next_members_suffice();
 }
 
 // With one member dead, a proposal needs the other however distant that is.

@@ -41,6 +41,7 @@ class Membership {
   std::vector<Member> with_mark();
   std::vector<Member> with_fitter_host(bool taking_over);
   bool may_change() const;
+  bool awaits_slow_disk() const;
   Duration longest_round_trip() const;
   bool store_answers();
   void note_wait(const std::vector<Member>& members) const;

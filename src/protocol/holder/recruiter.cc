@@ -28,7 +28,9 @@ void Recruiter::advance() {
   const std::optional<Spare>& stand_in = group_.record().goal.stand_in;
   const bool idle = stand_in && is_idle(*stand_in);
   idle_since_ = idle ? std::optional(idle_since_.value_or(now)) : std::nullopt;
+  if (!needs_second_stand_in()) one_sufficed_at_ = now;
   if (now < next_try_) return;
+  if (now - one_sufficed_at_ > kSlowerFor) return keep_stand_in();
   if (candidate_ && (!stand_in || idle) && may_call(*candidate_)) {
     if (group_.fitness(candidate_->seat) != Fitness::stalled) context_.copies.note_recruit(now);
     record(candidate_);
@@ -72,17 +74,32 @@ std::span<const Spare> Recruiter::candidates() const {
   return candidate_ ? std::span(&*candidate_, 1) : std::span<const Spare>();
 }
 
-// Only while the other two members are well: where many hosts are slow, a copy would only add to their work.
+// No load explains a host's silence, or a disk that writes nothing. But with both backups alike, no seat
+// could change hands.
+const Member* Recruiter::failed_backup() const {
+  const std::vector<Member>& members = group_.record().members;
+  const auto harm = [this](const Member& member) {
+    if (member.host == context_.self()) return 0;
+    const Peer& peer = context_.peers[member.host];
+    return context_.now() - peer.heard_at > flow::kAbsent ? 2 : peer.disk_stalled ? 1 : 0;
+  };
+  const auto worst = std::ranges::max_element(members, {}, harm);
+  return std::ranges::count(members, harm(*worst), harm) == 1 ? &*worst : nullptr;
+}
+
+// For one that is merely slow, only while the other two members are well: where many hosts are slow, a copy
+// would only add to their work.
 std::optional<Spare> Recruiter::spare_for_laggard() const {
   const VmRecord& record = group_.record();
   if (record.goal.primary || record.members.size() != kReplicas) return std::nullopt;
+  const Member* failed = failed_backup();
   std::optional<Spare> found;
   for (const Member& member : record.members) {
     // The spares are for the racks of the goal.
     const auto spare = std::ranges::find(record.goal.spares, member.host, &Spare::seat);
     if (std::ranges::count(record.goal.hosts, member.host) == 0) return std::nullopt;
     const Fitness fitness = group_.fitness(member.host);
-    if (fitness == Fitness::well) continue;
+    if (fitness == Fitness::well || (failed != nullptr && failed != &member)) continue;
     if (found || member.host == context_.self() || spare == record.goal.spares.end()) return std::nullopt;
     // One that is being filled will be whole no later than a stand-in, unless it is slow too.
     if (fitness == Fitness::filling && !group_.followers().at(member.host).feeder->held_guest_lately())
@@ -116,6 +133,30 @@ bool Recruiter::may_call(const Spare& spare) const {
   return lasts && context_.copies.may_recruit(now) && now - kept_up_at_ > kSlowerFor;
 }
 
+// The stand-in has a silent host's seat, and the other backup still holds the guest back. The controller
+// sees to one that is lost, but to it a backup that sets the pace looks current.
+bool Recruiter::needs_second_stand_in() const {
+  const VmRecord& vm = group_.record();
+  const std::optional<Spare>& stand_in = vm.goal.stand_in;
+  if (!stand_in || vm.goal.primary || !vm.stand_in_has_seat_of(stand_in->seat) ||
+      !context_.peers[stand_in->seat].silent(context_.now()))
+    return false;
+  return std::ranges::all_of(vm.members, [&](const Member& member) {
+    const bool is_well = group_.fitness(member.host) == Fitness::well;
+    if (member.host == context_.self() || member.host == stand_in->host) return is_well && !member.out;
+    return !is_well && !context_.peers[member.host].silent(context_.now()) &&
+           group_.is_much_slower(member.host);
+  });
+}
+
+// A VM has one at a time. The controller then names new spares.
+void Recruiter::keep_stand_in() {
+  VmRecord next = group_.record();
+  const Spare kept = *next.goal.stand_in;
+  next.goal.keep_stand_in();
+  swap(next, EventKind::goal_changed, fmt::format("keeping {}: the other backup is slow", kept.host));
+}
+
 // The host that it stands in for has its seat, and does not need it.
 bool Recruiter::is_idle(const Spare& stand_in) const {
   return group_.record().member_on(stand_in.host) == nullptr &&
@@ -123,20 +164,24 @@ bool Recruiter::is_idle(const Spare& stand_in) const {
           (group_.is_member(stand_in.seat) && group_.fitness(stand_in.seat) == Fitness::well));
 }
 
-// Only the members count in a quorum, so an unknown outcome needs no care.
 void Recruiter::record(std::optional<Spare> stand_in) {
-  const VmRecord before = group_.record();
-  VmRecord next = before;
+  VmRecord next = group_.record();
+  const Spare spare = stand_in ? *stand_in : *next.goal.stand_in;
   next.goal.stand_in = std::move(stand_in);
+  swap(next, next.goal.stand_in ? EventKind::stand_in_recruited : EventKind::stand_in_dismissed,
+       fmt::format("{} for {}", spare.host, spare.seat));
+}
+
+// Only the members count in a quorum, so an unknown outcome needs no care.
+void Recruiter::swap(const VmRecord& next, EventKind kind, const std::string& detail) {
   next_try_ = Time::max();
-  context_.directory.swap(next, life_.guard([this, before, next](const Result<VmRecord>& now) {
+  const auto swapped = [this, before = group_.record(), next, kind, detail](const Result<VmRecord>& now) {
     next_try_ = context_.now() + (now ? timing::kRetry : timing::kLease / 2);
     if (!now || now->id != next.id || now->goal.stand_in != next.goal.stand_in) return;
-    const Spare& spare = next.goal.stand_in ? *next.goal.stand_in : *before.goal.stand_in;
-    local_.note(next.goal.stand_in ? EventKind::stand_in_recruited : EventKind::stand_in_dismissed,
-                group_.generation(), fmt::format("{} for {}", spare.host, spare.seat));
+    local_.note(kind, group_.generation(), detail);
     context_.directory.announce(before, *now);
-  }));
+  };
+  context_.directory.swap(next, life_.guard(swapped));
 }
 
 }  // namespace keel

@@ -21,12 +21,16 @@ class Recruiter {
   std::span<const Spare> candidates() const;
 
  private:
+  const Member* failed_backup() const;
   std::optional<Spare> spare_for_laggard() const;
   bool is_well(const Spare& spare) const;
   bool returned_with_seat(const Spare& spare) const;
   bool may_call(const Spare& spare) const;
   bool is_idle(const Spare& stand_in) const;
+  bool needs_second_stand_in() const;
+  void keep_stand_in();
   void record(std::optional<Spare> stand_in);
+  void swap(const VmRecord& next, EventKind kind, const std::string& detail);
 
   Context& context_;
   const Replica& local_;
@@ -35,6 +39,7 @@ class Recruiter {
   bool seeks_relief_ = false;
   Time kept_up_at_ = kLongAgo;  // When the candidate's seat was last not much slower than the others.
   Time candidate_since_;
+  Time one_sufficed_at_ = context_.now();
   struct Absence {
     Spare spare;
     Time until = kLongAgo;
