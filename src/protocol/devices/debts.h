@@ -48,6 +48,7 @@ struct DebtAccount {
   std::vector<Mark> marks;  // Each outlet's swaps up to here are no concern of the present program.
   int64_t loaded_at = 0;    // Of `clock_in`. It shows if a host of 0.4.0 has replaced the program since.
   bool made_calls = false;  // The present program has, at an HTTP outlet.
+  std::vector<uint64_t> exempt;  // Serials that its kernel lists as open, of calls that are no payments.
 
   bool operator==(const DebtAccount&) const = default;
 };
@@ -87,6 +88,8 @@ class Debts {
   void decided(const std::string& outlet, const Outcome& outcome);
   uint64_t note_call(uint64_t serial);  // Gives its id, which never changes.
   void note_repeat(uint64_t id, uint64_t serial);
+  // A kernel lists each POST until it has taken the answer, even one that is no payment. 0 is no serial.
+  void set_exempt(uint64_t serial, bool is_exempt);
   // Whether the call is on the list, or may yet join it. `consumed` is of the latest request for it.
   bool is_listed(uint64_t id, bool consumed) const;
   void acknowledge(uint64_t through);
