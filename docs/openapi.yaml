@@ -188,7 +188,8 @@ paths:
           in: query
           description: >-
             Only name, state, reason, primary, generation, protected, id, exit, program, labels, usage, old_kernel,
-            restarting, restart_failure, in_doubt, owed_swaps, held, open_requests, queued_requests, stuck_requests,
+            restarting, restart_failure, in_doubt, has_paid, ever_paid, undeclared_payer,
+            owed_swaps, held, open_requests, queued_requests, stuck_requests,
             concurrency, places and rollout_fence, with members' names as `replicas`, `suspects` and `out`
           schema: {type: boolean, default: false}
       responses:
@@ -1408,6 +1409,9 @@ components:
         drill: {type: boolean}
         unstarted: {type: [boolean, "null"], description: It is a drill or a copy that has never been started}
         backup: {$ref: "#/components/schemas/Backup"}
+        has_paid: {type: [boolean, "null"], description: Its program has made a payment that nobody has acknowledged}
+        ever_paid: {type: [boolean, "null"], description: Any of its programs has made a payment}
+        undeclared_payer: {type: [boolean, "null"], description: "It has paid, and nothing says when it is safe to end"}
         owed_swaps: {type: integer}
         held: {type: boolean, description: It is stopped until its owed swaps are acknowledged}
         restarting: {type: [string, "null"], description: "rehearsing, storing, finishing, stopping, staging, starting, failed or reverting"}
@@ -1619,6 +1623,7 @@ components:
           description: "`total`, `protected`, and the number in each state"
           additionalProperties: {type: integer}
         unexplained: {type: array, items: {$ref: "#/components/schemas/ReplicaSet"}}
+        undeclared_payers: {type: array, items: {type: string}, description: The names of such VMs}
         problems:
           type: array
           items:

@@ -59,9 +59,6 @@ std::optional<std::string> Launch::variable(std::string_view name) const {
 
 void prepare_to_end(Ending ending) {
   abandon_all_robust_futexes();
-  for (const auto& [id, process] : all_processes()) {
-    if (!process->is_first() && !process->status) thread_watcher.process_ends(*process, Ending::signal);
-  }
   if (at_end != nullptr) at_end(ending);
 }
 

@@ -197,9 +197,6 @@ void leave_program() {
 
 void end_process(int status) {
   Process& process = current_process();
-  thread_watcher.process_ends(process, status == 0         ? Ending::success
-                                       : WIFEXITED(status) ? Ending::failure
-                                                           : Ending::signal);
   without_fail([&] {
     leave_program();
     current_thread().state = Thread::State::exited;

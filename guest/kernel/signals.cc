@@ -462,8 +462,6 @@ void deliver_signals(Thread& thread) {
   restore_mask(thread);
 }
 
-bool has_taken_term() { return took_term; }
-
 void pass_on_signals() {
   for (const siginfo_t& info : current_process().pending) {
     if (Thread* taker = taker_of(current_process(), info.si_signo)) wake(*taker);

@@ -56,6 +56,5 @@ bool next_handler_restarts(Thread& thread);
 void deliver_signals(Thread& thread);
 // Finds another thread for the process's signals, when the current one may no longer take them.
 void pass_on_signals();
-bool has_taken_term();  // Whether the first process has ever been told of a SIGTERM.
 
 }  // namespace keel::kernel

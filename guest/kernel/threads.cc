@@ -124,7 +124,6 @@ bool run_once(Thread& thread) {
 void give_turn(Thread& thread) {
   current = &thread;
   enter_process(*thread.process);
-  if (std::exchange(thread.parked, false)) thread_watcher.unparked();
   stop_watching(thread);
   thread.timer.set(kNever);
   int64_t time = now();
@@ -140,9 +139,6 @@ void give_turn(Thread& thread) {
     goes_on = goes_on && (!thread.in_call || try_call(thread));
     if (goes_on) Timer::run_due(time);
   }
-  thread.parked =
-      thread.in_call && thread.turn.registers.rax == SYS_futex && thread.timer.deadline() == kNever;
-  thread_watcher.stopped(thread);
   if (thread.state == Thread::State::exited) remove_thread(thread);
 }
 
@@ -213,9 +209,8 @@ void run_threads() {
       give_turn(next);
       continue;
     }
-    thread_watcher.all_blocked(true);
+    idle_watcher();
     const int64_t news = call_runner(KernelCall::idle, next_timer(), wants_input());
-    thread_watcher.all_blocked(false);
     if (news == vm::kStoodStill) {
       standstills().wake();
     } else if (news != 0) {

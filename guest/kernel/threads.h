@@ -37,7 +37,6 @@ struct Thread : boost::intrusive::list_base_hook<AutoUnlink> {
   const ProcessPointer process;
   State state = State::ready;
   bool in_call = false;
-  bool parked = false;  // It waits for a futex, with no timeout.
   CallProgress call;
   // These wake it. A wait for one thing needs no memory, since glibc and Go die if such a wait gives ENOMEM.
   Watch first_watch;
@@ -78,15 +77,7 @@ bool has_ready_thread();
 
 [[noreturn]] void run_threads();
 
-// Its functions must neither allocate nor wake a thread.
-struct ThreadWatcher {
-  void (*stopped)(const Thread&) = [](const Thread&) {};  // It has blocked or exited.
-  void (*unparked)() = [] {};                             // A thread that was parked is about to run.
-  void (*all_blocked)(bool) = [](bool) {};                // As that begins, and as it ends.
-  // For each process but the first, while it has its threads. Those that outlive the first end as by a
-  // signal.
-  void (*process_ends)(const Process&, Ending) = [](const Process&, Ending) {};
-};
-inline constinit ThreadWatcher thread_watcher;
+// It is called when all threads have blocked, and must neither allocate nor wake one.
+inline void (*idle_watcher)() = [] {};
 
 }  // namespace keel::kernel

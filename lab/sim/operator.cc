@@ -193,10 +193,10 @@ void Operator::acknowledge_whenever_held(const std::string& vm) {
     if (!status || !status->held) return;
     Host& host = world_.host(find(vm)->record().holder);
     host.run([this, &host, vm] {
-      host.node().owed_swaps(vm, std::nullopt, [this, &host, vm](const Result<DebtReport>& owed) {
+      host.node().owed_swaps(vm, {}, [this, &host, vm](const Result<DebtReport>& owed) {
         if (!owed || !owed->holds_program) return;
         if (owed->ended.empty()) world_.sim.fail("a program is held, though nothing is owed");
-        host.run([&host, vm, through = owed->through] { host.node().owed_swaps(vm, through, kIgnore); });
+        host.run([&host, vm, through = owed->through] { host.node().owed_swaps(vm, {through}, kIgnore); });
       });
     });
   });

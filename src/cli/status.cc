@@ -115,6 +115,12 @@ std::string status_text(const Json& status) {
                {"versions", versions_line(status.at("versions"))}};
   std::ranges::copy(sites_rows(status), std::back_inserter(summary));
   std::ranges::copy(backups_rows(status), std::back_inserter(summary));
+  if (const Json payers = status.value("undeclared_payers", Json::array()); !payers.empty()) {
+    summary.push_back(
+        {"undeclared", some_of(payers) +
+                           ": these have paid, and are not declared safe to end; see `keel vm set "
+                           "--safe-to-end`"});
+  }
   Rows notes;
   for (const Json& host : hosts.at("troubled"))
     notes.push_back({word(host.at("host")), word(host.at("trouble"))});

@@ -180,6 +180,12 @@ std::string vm_text(const Json& vm) {
                                          field("calls_in_doubt"))});
   if (const uint64_t owed = vm.value("owed_swaps", uint64_t{0}); owed > 0)
     rows.push_back({"owed", fmt::format("the outcomes of {} swaps; see `keel vm swaps`", owed)});
+  if (vm.value("undeclared_payer", Json()) == true) {
+    rows.push_back(
+        {"has paid", "yes, and nothing says when it is safe to end; see `keel vm set --safe-to-end`"});
+  } else if (const Json paid = vm.value("has_paid", Json()); !paid.is_null()) {
+    rows.push_back({"has paid", word(paid)});
+  }
   if (has_old_kernel(vm)) rows.push_back({"kernel", "from an earlier release, until it is restarted"});
   const auto program = program_rows(vm.at("program"));
   rows.insert(rows.begin() + 2, program.begin(), program.end());

@@ -17,7 +17,7 @@ keel_library(keel_protocol
           holder/activity.cc program/secrets.cc program/text_search.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           devices/work.cc devices/past_restarts.cc devices/unnamed_restarts.cc
           devices/debts.cc devices/extensions.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
-          devices/debt_list.cc devices/debt_repeats.cc          calls/long_polls.cc holder/deletion.cc holder/restart_turns.cc node/node_asking.cc
+          devices/debt_list.cc devices/debt_repeats.cc          holder/clean_end.cc holder/primary_ending.cc devices/debt_stray.cc holder/deletion.cc holder/restart_turns.cc node/node_asking.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           holder/health.cc holder/succession.cc
           calls/call_book.cc calls/call_clock.cc calls/call_text.cc calls/calls.cc calls/calls_doubts.cc calls/calls_sending.cc
@@ -30,7 +30,7 @@ keel_library(keel_protocol
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
+  SOURCES holder/clean_end_test.cc devices/debts_test.cc holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/awaited_pages_test.cc
           devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc

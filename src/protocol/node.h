@@ -152,7 +152,7 @@ class Node {
   // These three are as in Primary.
   void copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done);
   void declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done);
-  void owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
+  void owed_swaps(const std::string& name, const Acknowledgement& seen, Callback<DebtReport> done);
   void list_calls(const std::string& name, Callback<CallList> done);  // Those that are open or in doubt.
   void resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.

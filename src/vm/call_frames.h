@@ -19,7 +19,7 @@ struct CallFrame {
 struct CallOrder {
   CallFrame frame;
   uint64_t head = 0, head_size = 0, body = 0, body_size = 0;
-  uint64_t passes_hold = 0;  // It may fetch an outcome that is owed, for which a restart is waiting.
+  uint64_t passes_hold = 0;  // Only kernels and runners of 0.5.0 and 0.6.0 use it.
 };
 
 // The type of a keel_event whose data is a CallAnswer's piece, and whose `client` holds an AnswerHeader.

@@ -66,9 +66,9 @@ struct Setup {
 // Owing, without its list.
 template <class Word>
 struct OwingWords {
-  Word known, first_kernel, blocked, newest, last, acknowledges;
+  Word known, first_kernel, keeps_read, newest, last, acknowledges;
 
-  Owing owing() const { return {known != 0, first_kernel != 0, blocked != 0, newest, last, acknowledges}; }
+  Owing owing() const { return {known != 0, first_kernel != 0, keeps_read != 0, newest, last, acknowledges}; }
 };
 using OwingFrame = OwingWords<uint64_t>;
 
@@ -87,8 +87,7 @@ struct Control {
       terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.
   std::atomic<int64_t> clock_ns, clock_wall_ns;  // MachineStart::clock. Before the first lease.
-  std::atomic<uint32_t> hold_swaps;
-  std::atomic<uint32_t> lists_wanted;  // Rises with each Machine::list_owed.
+  std::atomic<uint32_t> lists_wanted;            // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;
   std::atomic<int64_t> lapsed_ns;  // The end of the last lease that ran out before it was renewed.
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes, output_epochs,
@@ -100,11 +99,10 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next six are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next five are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
   std::atomic<uint32_t> took_no_term;
-  std::atomic<uint32_t> expects_caller;
   std::atomic<uint32_t> sees_to_end;
   OwingWords<std::atomic<uint64_t>> owing;
   // How long the guest has slept of its own will. During such a sleep, less the host's time.
@@ -160,7 +158,6 @@ struct CutFrame {
   uint16_t exited;
   uint16_t exit_code;
   uint16_t exit_signal;
-  uint32_t expects_caller;
   OwingFrame owing;
 };
 

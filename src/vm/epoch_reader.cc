@@ -177,7 +177,6 @@ Result<> EpochReader::take_cut(std::string_view body, std::vector<Epoch>& epochs
   epoch_.inputs_taken = cut->inputs_taken;
   if (cut->exited != 0) epoch_.exit = GuestExit{cut->exit_code, cut->exit_signal};
   epoch_.last = cut->last != 0 || cut->exited != 0;
-  epoch_.expects_caller = cut->expects_caller != 0;
   epoch_.owing = cut->owing.owing();
   epoch_.owing.list.swap(owed_list_);
   epochs.push_back(std::exchange(epoch_, {}));

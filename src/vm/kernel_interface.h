@@ -64,11 +64,8 @@ enum class KernelCall : uint32_t {
   discard_block,
   // (). The program takes a SIGTERM, so an exit may be its answer to that.
   takes_term = 0x198,
-  // (). Returns 1 while a restart holds back new swaps. Only the kernel of 0.4.0 makes this call and the
-  // next.
+  // (). Only the kernel of 0.4.0 makes these two calls, about a hold of its swaps. Both return 0.
   holds_swaps,
-  // (). The program has ended, so this runner holds back none of its last swaps. A restart that spares swaps
-  // kills no guest that has some open.
   passes_hold,
   // (bool). Whether the program has yet to have an outcome that the kernel has taken. A host of 0.4.0 refuses
   // a
@@ -90,7 +87,7 @@ enum class KernelCall : uint32_t {
   set_kind,
   // (Heap*). Gives the program's heap. From now on brk and getpid go to the kernel.
   start_processes,
-  // (CallOrder*). Returns 0, or -EAGAIN while a restart holds back new calls.
+  // (CallOrder*). Returns 0. A runner of 0.6.0 or before gives -EAGAIN while a restart holds back new calls.
   outlet_call = 0x1d8,
   // (address, size, amid a copy). Takes the next piece of files (files/copy_steps.h), and returns how much of
   // it

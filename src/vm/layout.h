@@ -193,14 +193,6 @@ struct CallProgress {
 // See KernelCall::take_piece.
 enum class PieceWait : uint64_t { between_copies, amid_copy, told };
 
-// Whether a program that makes its own swaps may be between two that belong together.
-enum class Transfer : uint64_t {
-  none,
-  begun,
-  polled,  // It has since looked for a request, and found none.
-  paused,  // And has begun to sleep, but only for a time.
-};
-
 // A time in which the guest could not run, as in a stop, a pause or a failover.
 struct Standstill {
   int64_t ended_ns = 0;  // By the wall clock.
@@ -246,15 +238,13 @@ struct GuestState {
   uint64_t owed_table = 0;       // See KernelCall::set_owed_table.
   uint64_t has_processes = 0;    // See KernelCall::start_processes.
   PieceWait piece_wait = PieceWait::between_copies;
-  Transfer transfer = Transfer::none;
+  uint64_t transfer = 0;                    // Only a runner of 0.6.0 uses this, and `transfer_resumes_by`.
   std::array<Standstill, 8> standstills{};  // The latest long ones, the oldest first.
-  int64_t transfer_resumes_by = 0;          // While that is paused.
-  int64_t left_out_ns = 0;                  // By the monotonic clock. CLOCK_BOOTTIME counts this too.
-  uint64_t sleep_counts_standstills = 0;    // The sleep that is under way is not on the monotonic clock.
-  uint64_t has_untold_standstill = 0;       // Since the kernel last heard of one.
-  int64_t next_cut_by = 0;                  // On the guest's clock, unless it stands still.
-
-  bool may_be_between_swaps() const { return expects_caller != 0 || transfer != Transfer::none; }
+  int64_t transfer_resumes_by = 0;
+  int64_t left_out_ns = 0;                // By the monotonic clock. CLOCK_BOOTTIME counts this too.
+  uint64_t sleep_counts_standstills = 0;  // The sleep that is under way is not on the monotonic clock.
+  uint64_t has_untold_standstill = 0;     // Since the kernel last heard of one.
+  int64_t next_cut_by = 0;                // On the guest's clock, unless it stands still.
 };
 
 // The first page of the image.

@@ -133,10 +133,6 @@ class RunnerMachine final : public Machine {
 
   Duration read_wait() const override { return images_ ? images_->read_wait() : Duration{}; }
 
-  void hold_swaps(bool hold) override {
-    if (link_) link_->hold_swaps(hold);
-  }
-
   void list_owed() override {
     if (link_) link_->list_owed();
   }

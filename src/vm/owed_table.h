@@ -36,12 +36,14 @@ struct OwedTable {
   uint64_t newest_entry = 0;  // Its address, or 0.
   uint64_t last_serial = 0;
   Unlisted unread;
-  Unlisted read;  // These are consumed when the threads next block.
+  // Only a runner of 0.6.0 or before looks at this, and takes it for owed. So such a host, which knows no
+  // declaration, never ends a program that has paid without refusing or holding the next.
+  Unlisted read;
   uint64_t acknowledges = 0;
-  uint64_t blocked = 0;
+  uint64_t blocked = 0;  // Only kernels of 0.5.0 and 0.6.0 set it.
 };
 
-// The latest outcomes that the program has consumed. It lies right after the OwedTable, except in a kernel of
+// The latest outcomes that the program has read. It lies right after the OwedTable, except in a kernel of
 // 0.5.0, which has no such mark there.
 struct ConsumedTable {
   static constexpr uint64_t kMark = 0x64656d75736e6f63;

@@ -42,9 +42,6 @@ class RunnerLink {
     control_.clock_ns = clock.monotonic_ns;
     control_.clock_wall_ns = clock.wall_ns;
   }
-  void hold_swaps(bool hold) {
-    if (control_.hold_swaps.exchange(hold ? 1 : 0) != 0 && !hold) notify(kWakeInput);
-  }
   void list_owed();
   void show_inherited(std::span<const InheritedSwap> swaps);
   bool is_idle() const { return (control_.waiting_for & (kWakeInput | kWakeBySignal)) == kWakeInput; }

@@ -42,7 +42,7 @@ void answer(const Services& services, const Exchange& original, std::optional<ui
   on_holder(services, original, [&services, acknowledged](const Exchange& exchange) {
     const std::string& vm = exchange.names().vm;
     const auto reply = [exchange, vm](const DebtReport& report) { exchange.reply(report_json(vm, report)); };
-    services.node.owed_swaps(vm, acknowledged, while_holding<DebtReport>(services, exchange.then(reply)));
+    services.node.owed_swaps(vm, {acknowledged}, while_holding<DebtReport>(services, exchange.then(reply)));
   });
 }
 

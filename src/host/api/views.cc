@@ -62,6 +62,9 @@ Json guest_json(const VmStatus& status) {
           {"restarting", status.restarting.empty() ? Json() : Json(status.restarting)},
           {"restart_failure", status.restart_failure.empty() ? Json() : Json(status.restart_failure)},
           {"in_doubt", status.in_doubt},
+          {"has_paid", status.has_paid ? Json(*status.has_paid) : Json()},
+          {"ever_paid", status.ever_paid ? Json(*status.ever_paid) : Json()},
+          {"undeclared_payer", status.has_paid ? Json(status.undeclared_payer) : Json()},
           {"owed_swaps", status.owed_swaps},
           {"held", status.held},
           {"open_calls", status.open_calls},
@@ -234,6 +237,14 @@ Json problems_json(const std::vector<VmView>& views) {
     problems.push_back({{"vm", view->name}, {"state", view->state_name()}, {"reason", concern(*view)}});
   }
   return problems;
+}
+
+Json undeclared_payers_json(const std::vector<VmView>& views) {
+  Json names = Json::array();
+  for (const VmView& view : views) {
+    if (view.status != nullptr && view.status->undeclared_payer) names.push_back(view.name);
+  }
+  return names;
 }
 
 Json lease_store_json(const Overview& overview) {
@@ -419,6 +430,7 @@ Json status_json(const Overview& overview) {
           {"versions", versions_json(overview)},
           {"vms", std::move(vms)},
           {"unexplained", unexplained_json(overview)},
+          {"undeclared_payers", undeclared_payers_json(views)},
           {"problems", problems_json(views)}};
 }
 

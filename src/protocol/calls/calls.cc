@@ -146,7 +146,6 @@ void Calls::made(GuestCall news) {
   if (call.callee == record_.name)
     return refuse(news, CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
   if (call.has_effect) {
-    ++requests_with_effect_;
     Result<std::string> key = key_in(*request, terms.key_header);
     if (!key) return refuse(news, CallError::invalid, key.error().message);
     call.digest = digest_of(name, *request);
@@ -175,12 +174,6 @@ void Calls::made(GuestCall news) {
   add(std::move(call), std::move(news.request), key_is_free);
 }
 
-uint64_t Calls::outputs_made() const {
-  uint64_t count = requests_with_effect_;
-  for (const auto& [outlet, stream] : journal_.state().streams) count += stream.issued();
-  return count;
-}
-
 void Calls::note_request(Call& call, uint64_t serial) {
   call.debt != 0 ? debts_.note_repeat(call.debt, serial) : void(call.debt = debts_.note_call(serial));
 }
@@ -201,8 +194,6 @@ void Calls::add(Call call, std::string request, bool key_is_free) {
   if (call.key.empty() && !call.key_header.empty()) call.key = random_key(context_.ports.clock);
   if (call.is_to_vm()) call.lane = lanes_.with_room(call.callee);
   begin(call);
-  if (!call.has_effect)
-    open_.at(id).expected_wait = polls_.expected_wait(call.outlet, request, outputs_made());
   if (!key_is_free) {
     unchecked_.insert(id);
     open_.at(id).lacks_room = !why_no_room(call).empty();
@@ -326,7 +317,6 @@ void Calls::drop_read(const Call& call) {
 void Calls::program_ended() {
   awaiting_pages_.clear();
   offers_.clear();
-  polls_ = {};
   std::vector<Call> refusals;
   std::vector<CallId> its_own;
   for (const auto& [id, call] : book_.all()) {

@@ -21,7 +21,6 @@
 #include "protocol/calls/call_list.h"
 #include "protocol/calls/call_pages.h"
 #include "protocol/calls/call_text.h"
-#include "protocol/calls/long_polls.h"
 #include "protocol/calls/vm_calls.h"
 #include "protocol/calls/wait_graph.h"
 #include "protocol/devices/debts.h"
@@ -29,6 +28,9 @@
 namespace keel {
 
 struct ServiceReply;
+
+// An outlet that has answered nothing for so long is silent.
+inline constexpr Duration kCallOverdue = 400ms;
 
 // Of one outlet.
 struct PendingCalls {
@@ -93,13 +95,13 @@ class Calls {
 
   // calls_doubts.cc
   bool holds_program() const { return call_hold::in(journal_.state()); }
+  bool has_callers() const { return book_.callers() > 0; }  // The program waits for some call.
   OutletNames outlets_in_use() const;
   bool cannot_reach(const std::string& outlet) const;
   size_t stuck_at(
       const std::string& outlet) const;  // Those that are awaited, and whose attempts have failed.
   std::map<std::string, PendingCalls> pending() const;  // By outlet.
   std::string trouble() const;                          // Why some call waits, if any does.
-  bool awaits_read() const;                             // That is no long poll.
   void describe(VmStatus& status) const;
   CallList list() const;
   const Call* in_doubt(CallId id) const;
@@ -128,7 +130,6 @@ class Calls {
     uint32_t last_status = 0;              // A success stays.
     Effect effect = Effect::may_have_run;  // Once it is answered.
     std::optional<CallId> sent_as;         // For a read whose own number its callee has forgotten.
-    Duration expected_wait{};              // Not 0 if it renews a long poll.
   };
 
   // And of an outlet.
@@ -175,7 +176,6 @@ class Calls {
   void store_answer(Call call);
   void drop_read(const Call& call);
   void owe_refusal(Call refusal);
-  uint64_t outputs_made() const;  // It rises with each swap, and each request that has an effect.
   CallId next_id() { return {record_.generation, ++last_number_}; }
 
   // calls_keys.cc
@@ -272,8 +272,6 @@ class Calls {
   std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
   CallLanes lanes_;
   std::map<uint64_t, std::pair<CallId, Attempt>> withheld_;
-  LongPolls polls_;
-  uint64_t requests_with_effect_ = 0;
   std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;
   std::set<std::string> unreached_;  // Outlets at which the latest attempt found no connection.
   uint64_t last_number_ = 0;

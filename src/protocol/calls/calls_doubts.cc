@@ -85,19 +85,10 @@ std::map<std::string, PendingCalls> Calls::pending() const {
         call.has_effect
             ? std::max(open.since, route.effect_ended_at)
             : std::max(std::min(open.since, route.given_up_since.value_or(open.since)), route.ended_at);
-    const bool is_polling = open.wait == 0s &&
-                            context_.now() < open.since + open.expected_wait + kCallOverdue &&
-                            open.expected_wait > 0s;
-    if (!call.callers.empty() && !is_polling && context_.now() - silent_since > kCallOverdue)
+    if (!call.callers.empty() && context_.now() - silent_since > kCallOverdue)
       all[call.outlet].awaited = true;
   }
   return all;
-}
-
-bool Calls::awaits_read() const {
-  return std::ranges::any_of(open_, [this](const auto& open) {
-    return !book_.find(open.first)->has_effect && open.second.expected_wait == 0s;
-  });
 }
 
 std::string Calls::trouble() const {

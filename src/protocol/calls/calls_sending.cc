@@ -303,11 +303,6 @@ void Calls::answer(const Call& call, Effect effect) {
     route.effect_ended_at = route.ended_at;
     route.pause = {};
     route.trial.reset();
-  } else {
-    // A read that has failed was late for another reason.
-    const bool was_held = open.wait == 0s && (last.status < 400 || last.status == 408);
-    polls_.note_answer(call.outlet, book_.request(call.id), was_held ? route.ended_at - open.since : 0s,
-                       outputs_made());
   }
   open.effect = effect;
   if (last.response.empty()) {

@@ -9,7 +9,8 @@ namespace keel {
 
 KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
 KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
-            (8, value_size), (9, count), (10, unreported), (420, repeats), (421, excused));
+            (8, value_size), (9, count), (10, unreported),
+            (420, repeats));  // 421 excused an entry from holding.
 
 namespace {
 
@@ -58,6 +59,13 @@ void DebtList::decide(uint64_t id, SwapVerdict verdict) {
 
 void DebtList::drop_through(uint64_t id) {
   while (!entries_.empty() && entries_.front().id <= id) drop_first();
+}
+
+void DebtList::drop(uint64_t id) {
+  const auto debt = std::ranges::find(entries_, id, &Debt::id);
+  if (debt == entries_.end()) return;
+  journal_.record(device::Extension{kind_, key_of(*debt)});
+  entries_.erase(debt);
 }
 
 void DebtList::record(const Debt& debt) {

@@ -20,9 +20,8 @@ struct Debt {
   std::string value;  // Only its start.
   uint32_t value_size = 0;
   uint64_t count = 0;       // Not 0: the entry only stands for so many swaps.
-  bool unreported = false;  // Those were made under a kernel that cannot say which of them are owed.
+  bool unreported = false;  // No kernel kept a list of those.
   uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
-  bool excused = false;     // It is unreported, and an operator answered for it before the program's restart.
 
   uint64_t call() const { return repeats != 0 ? repeats : id; }
   uint64_t swaps() const { return std::max<uint64_t>(count, 1); }
@@ -43,6 +42,7 @@ class DebtList {
   void append(std::vector<Debt> debts);
   void decide(uint64_t id, SwapVerdict verdict);
   void drop_through(uint64_t id);
+  void drop(uint64_t id);  // If it is there.
 
  private:
   void record(const Debt& debt);

@@ -1,19 +1,19 @@
-// The owed list: the swaps whose outcomes a program had not consumed when it ended. An entry leaves it only
-// when an operator or a later program acknowledges it.
+// The owed list: the payments that a program's books may lack, because its end was unclean
+// (holder/clean_end.h). An entry leaves it only when an operator or a later program acknowledges it.
 //
 // While a program lives, its kernel keeps what it is owed (ports/owed.h). Those swaps are numbered on from
 // the list's, and keep their ids when they join it. So one number acknowledges exactly what somebody was
 // shown, however late it comes.
 //
-// No program starts while the list has an entry, unless its own release reconciles. How the one before it
-// ended makes no difference.
+// No program starts while the list has an entry, unless its own release reconciles.
 //
-// A program can read an outcome and yet never record it. So the latest that it had consumed are kept too, as
-// *read* entries. Those only inform an operator.
+// A clean end rests on a declaration, which may be false. So the latest outcomes that such a program had read
+// are kept too, as *read* entries. Those only inform an operator.
 #pragma once
 
 #include "protocol/devices/debt_list.h"
 #include "protocol/devices/debt_repeats.h"
+#include "protocol/devices/debt_stray.h"
 #include "protocol/wire/calls.h"
 
 namespace keel {
@@ -33,6 +33,12 @@ struct DebtReport {
   bool holds_program = false;
 };
 
+// Ids of a DebtReport that somebody has seen to.
+struct Acknowledgement {
+  std::optional<uint64_t> through;
+  std::vector<uint64_t> only;  // These answer for their own entries, and the program has still paid.
+};
+
 // What the state has beside the entries.
 struct DebtAccount {
   struct Mark {
@@ -45,10 +51,11 @@ struct DebtAccount {
   uint64_t base = 0;  // A swap of the present program has this plus its serial as its id.
   uint64_t acknowledged = 0;
   uint64_t held_until = 0;  // The last id that holds the loaded program back. 0 once that has begun to run.
-  std::vector<Mark> marks;  // Each outlet's swaps up to here are no concern of the present program.
+  std::vector<Mark> marks;  // Each outlet's swaps up to here are an earlier program's, or acknowledged.
   int64_t loaded_at = 0;    // Of `clock_in`. It shows if a host of 0.4.0 has replaced the program since.
-  bool made_calls = false;  // The present program has, at an HTTP outlet.
-  std::vector<uint64_t> exempt;  // Serials that its kernel lists as open, of calls that are no payments.
+  bool made_calls = false;  // The present program has paid at an HTTP outlet, likewise.
+  std::vector<uint64_t> exempt;   // Serials that its kernel lists as open, of calls that are no payments.
+  std::vector<uint64_t> seen_to;  // The latest of its ids that were acknowledged one by one.
 
   bool operator==(const DebtAccount&) const = default;
 };
@@ -62,12 +69,13 @@ class Debts {
   }
 
   // Of the present program.
-  bool has_made_swaps() const;  // False again once it has ended, and the list has what it was owed.
+  // False again once all its payments are acknowledged, or it has ended and they have been collected.
+  bool has_paid() const;
   bool has_open_swaps() const;
   bool has_open_swaps_at(const std::string& outlet) const;
-  bool is_owed(const Owing& owing) const { return owing.owes_beyond(acknowledged_serial()); }
-  // Whether an operator has answered for all of its swaps so far, or it has made none.
-  bool is_excused(const Owing& owing) const;
+  bool seems_owed(const Owing& owing) const;  // By the newest alone. Only `report` is sure of the rest.
+  Stray& stray() { return stray_; }
+  const Stray& stray() const { return stray_; }
   bool awaits_collection() const;
   bool holds_program() const;
   bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
@@ -77,14 +85,15 @@ class Debts {
   DebtReport report(const Owing& owing, const std::deque<GuestInput>& untaken) const;
   std::vector<InheritedSwap> for_successor() const;
   std::vector<SwapVerdict> verdicts() const;  // Of the list. They can change within an edition.
-  bool has_entries_that_hold() const { return last_to_hold_ != 0; }
+  bool has_ever_paid() const {
+    return account_.base > 0 || account_.acknowledged > 0 || has_any_swap() || has_paid();
+  }
   uint64_t count() const { return count_; }
   uint64_t edition() const { return edition_; }  // Rises whenever the list changes.
 
-  // Adds what the present program was owed at its end.
-  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool by_restart);
-  // Before `next` is recorded, and after the clock is.
-  void change_program(const Program& next);
+  // Takes over the payments of the present program, which has ended.
+  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool is_clean);
+  void change_program();  // Before the next is recorded, and after the clock is.
   void decided(const std::string& outlet, const Outcome& outcome);
   uint64_t note_call(uint64_t serial);  // Gives its id, which never changes.
   void note_repeat(uint64_t id, uint64_t serial);
@@ -92,8 +101,9 @@ class Debts {
   void set_exempt(uint64_t serial, bool is_exempt);
   // Whether the call is on the list, or may yet join it. `consumed` is of the latest request for it.
   bool is_listed(uint64_t id, bool consumed) const;
-  void acknowledge(uint64_t through);
-  // A program answers only for the ones before it, and is not shown what they had read.
+  // No id may be above the `through` of the report for `owing`.
+  void acknowledge(const Acknowledgement& seen, const Owing& owing);
+  // A program answers only for the ones before it, and is not shown `read` entries.
   void acknowledge_inherited(uint64_t through) { acknowledge_owed(std::min(through, account_.base)); }
 
  private:
@@ -103,13 +113,17 @@ class Debts {
   }
   uint64_t mark(const std::string& outlet) const;
   void set_mark(const std::string& outlet, uint64_t last);
-  bool is_service() const;
+  bool has_any_swap() const;
+  uint64_t swaps_made() const;
+  uint64_t last_id(const Owing& owing) const;
+  bool is_seen_to(uint64_t id) const { return std::ranges::count(account_.seen_to, id) > 0; }
+  void close_account();
   SwapVerdict verdict_now(const Debt& debt) const;
   void merge_repeats(std::vector<Debt>& debts) const;
   std::vector<Debt> of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const;
-  void add_open_swaps(const std::string& outlet, uint64_t& last_id, std::vector<Debt>& to) const;
+  void add_open_swaps(const std::string& outlet, uint64_t& id, std::vector<Debt>& to) const;
   std::optional<Debt> entry_for(const OwedSwap& swap, const Owing& owing) const;
-  std::vector<Debt> read_by_present(const Owing& owing, const std::vector<Debt>& owed) const;
+  std::vector<Debt> read_by_present(const Owing& owing, const std::vector<Debt>& owed, bool is_clean) const;
   void acknowledge_owed(uint64_t through);
   void note_change();
   void record_account();
@@ -119,10 +133,10 @@ class Debts {
   // These are as the state has them.
   DebtRepeats repeats_{journal_};
   DebtAccount account_;
+  Stray stray_{journal_};
   DebtList list_{journal_, extension::kDebt};
   DebtList read_{journal_, extension::kReadOutcome};
   // These follow from `list_`.
-  uint64_t last_to_hold_ = 0;
   std::set<uint64_t> listed_calls_;
   uint64_t counted_through_ = 0;  // An entry that only counts may stand for any id up to here.
   uint64_t count_ = 0;

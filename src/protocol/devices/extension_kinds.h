@@ -15,7 +15,8 @@ enum Kind : uint32_t {
   kInterim = 25,
   kClock = 30,
   kRolloutMark = 221,
-  kAbsentCaller = 159,
+  kAbsentCaller = 159,  // Only hosts of 0.6.0 and before read or write it.
+  kStray = 600,
   kDebt = 200,  // One for each, by id.
   kDebtAccount = 201,
   kDebtRepeat = 420,    // One for each, by id.

@@ -2,8 +2,8 @@
 //
 // Invariants:
 // - The record is changed only while the guest is sealed: at rest, with all that it did committed, no output
-//   pending, nothing owed and no transfer begun. The change names this holder's generation, so none lands on
-//   a later holder.
+//   pending, nothing owed, and its end clean (clean_end.h). The change names this holder's generation, so
+//   none lands on a later holder.
 // - The guest runs again only once that change can no longer land.
 //
 // The times here only decide how long it tries.
@@ -11,6 +11,7 @@
 
 #include "base/lifetime.h"
 #include "base/time.h"
+#include "protocol/holder/clean_end.h"
 #include "protocol/records/record.h"
 
 namespace keel {
@@ -48,7 +49,8 @@ class Deletion {
   bool looks_finished() const;
   void judge();
   Result<> check(bool with_present_debts) const;
-  Result<> check_work() const;
+  bool has_own_work() const;
+  Result<> check_end(EndVerdict verdict);
   void delete_record();
   void undo();
   void refuse(const Error& error);

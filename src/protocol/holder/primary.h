@@ -8,6 +8,7 @@
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
 #include "protocol/devices/unnamed_restarts.h"
+#include "protocol/holder/clean_end.h"
 #include "protocol/holder/deletion.h"
 #include "protocol/holder/lobby.h"
 #include "protocol/holder/pacer.h"
@@ -70,8 +71,8 @@ class Primary {
   // Gives the present program other declarations (program/declarations.h), if its environment is still
   // `seen`.
   void declare(const Environment& seen, const Environment& wanted, Callback<> done);
-  // Gives what is still owed once the ids up to `acknowledged` are.
-  void owed_swaps(std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
+  // Gives what is still owed once `seen` is acknowledged.
+  void owed_swaps(Acknowledgement seen, Callback<DebtReport> done);
   void list_calls(Callback<CallList> done);
   void resolve_call(CallId id, Resolution resolution, Callback<> done);
   void on(const HostId& from, const CallReport& report);
@@ -114,7 +115,7 @@ class Primary {
 
   // Waits to learn what the present program is owed.
   struct Inquiry {
-    std::optional<uint64_t> acknowledged;
+    Acknowledgement seen;
     Callback<DebtReport> done;
   };
   static constexpr size_t kMostInquiries = 64;
@@ -189,6 +190,17 @@ class Primary {
   void show_debts();
   void note_owing(Owing owing, bool last);
   void answer_inquiries(const Owing& owing);
+
+  // primary_ending.cc
+  uint64_t last_open_ticket() const;
+  bool is_amid_request() const;
+  EndFacts end_facts() const;
+  EndVerdict foresee_end() const;  // Of a guest that is running, so the next instant may differ.
+  std::optional<EndVerdict> judge_end_at_rest();  // Nothing until its kernel's list has been read.
+  // These two are for after such a verdict.
+  DebtReport report_at_rest() const;
+  std::string command_to_acknowledge();
+  void note_payment();
 
   // primary_console.cc
   Console& console();
@@ -278,8 +290,8 @@ class Primary {
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   std::optional<Deletion> deletion_;
-  uint64_t last_paying_ticket_ = UINT64_MAX;  // No later request was open at any swap or call.
-  std::optional<Time> callee_silent_since_;   // While one of those two keeps requests waiting.
+  uint64_t last_paying_ticket_ = 0;          // No later request that is open was so at any payment.
+  std::optional<Time> callee_silent_since_;  // While one of those two keeps requests waiting.
   bool handing_over_ = false;
   Policy policy_;
   Lifetime life_;

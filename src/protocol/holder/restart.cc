@@ -103,7 +103,7 @@ Restart::State Restart::first_state() const {
     case finishing:
       return Answering{now()};
     case stopping:
-      return Stopping{now()};
+      return Stopping{};
     case staging:
       return Staging{};
     case starting:
@@ -176,6 +176,7 @@ void Restart::load(const Release& release, ImageSizes sizes, Callback<Bytes> don
 }
 
 void Restart::step(Rehearsing& state) {
+  if (const Result<> allowed = refuse_undeclared(); !allowed) return settle(allowed, false);
   const Release& next = progress_.next;
   if (!with_) {
     return load(next, progress_.sizes, [this, &next](const Result<Bytes>& image) {

@@ -2,8 +2,9 @@
 //
 // Invariants:
 // - Before `stopping`, the old program has noticed nothing. After it, its memory is never resumed.
-// - `stopping` begins at a checkpoint in which the old program is owed no outcome, unless the operator has
-//   said otherwise. What it is owed at its end goes on the owed list (devices/debts.h).
+// - `stopping` begins at a checkpoint at which the old program's end would be clean (clean_end.h), unless it
+// is
+//   safe to end on exit, the next one reconciles or the operator has said otherwise.
 // - All that the old program does until it ends is committed, its last epoch too, so no step can lose a
 //   confirmed write.
 // - A phase is committed together with what it changes, so a later holder goes on from it.
@@ -13,6 +14,7 @@
 #include <variant>
 
 #include "protocol/devices/releases.h"
+#include "protocol/holder/clean_end.h"
 #include "protocol/program/program_trial.h"
 
 namespace keel {
@@ -36,7 +38,7 @@ class Restart {
   enum class Wait : uint8_t {
     nothing,
     start,            // The VM is stopped.
-    outlet,           // The old program has SIGTERM, and a swap or a call that gets no answer.
+    program,          // The old program has outlasted its grace, and must not be killed.
     acknowledgement,  // The new program is loaded, and the old one ended with outcomes owed.
   };
   enum class Guest : uint8_t { follows_goal, runs, rests };
@@ -63,7 +65,6 @@ class Restart {
 
   // What it wants of the primary's machine.
   Guest guest() const;
-  bool holds_swaps() const;
   std::optional<Pace> pace() const;
   void prepare(MachineStart& start);
   bool keeps_back(Epoch& epoch);  // If so, the primary must not record it.
@@ -89,8 +90,9 @@ class Restart {
   struct Answering {  // The old program finishes the requests that it has.
     Duration since{};
   };
-  struct Draining {  // It runs freely, until a moment at which it is idle and is owed nothing.
+  struct Draining {  // It runs freely, until a moment at which its end would be clean.
     Duration since{};
+    Duration looks_at{};
   };
   struct Judging {                         // It is at rest, and its last epoch decides.
     std::optional<Duration> drains_since;  // If it has time left for that.
@@ -101,8 +103,9 @@ class Restart {
     bool needs_swap = false;
   };
   struct Stopping {
-    Duration looked_at{};
-    std::optional<Duration> drains_since;  // Once its grace is over.
+    std::optional<Duration> overdue_since;
+    Duration looks_at{};  // For a moment at which to kill it.
+    bool judges = false;  // It rests for that.
   };
   struct Staging {};
   struct Starting {};
@@ -165,15 +168,17 @@ class Restart {
   bool has_requests_to_finish() const;
   std::pair<uint64_t, uint64_t> count_swaps() const;
   bool outlet_is_silent();
-  bool awaits_outcome() const;
-  bool is_owed(const Owing& owing, bool expects_caller) const;
-  bool looks_settled() const;
-  bool is_settled() const;
+  bool is_forced() const { return !progress_.spares_swaps || progress_.kills; }
+  bool needs_clean_end() const;
+  Result<> refuse_undeclared() const;
+  Result<> refuse_unclean(EndVerdict verdict) const;
   Result<> check_outlets() const;
-  Result<> may_end_program() const;
-  Result<> may_leave_debts() const;
+  Result<> may_end_program(EndVerdict verdict) const;
+  Result<> may_leave_debts(EndVerdict verdict) const;
   bool needs_hold_too_early(const Program& next) const;
   bool may_run_to_end() const;
+  bool is_time_to_kill(Stopping& state);
+  bool may_kill(EndVerdict verdict) const;
   bool is_overdue(Duration limit);
   bool kill_program(const std::string& why);
 
@@ -202,7 +207,6 @@ class Restart {
   bool probes_ = false;   // As in RestartRequest.
   size_t abandoned_ = 0;  // Requests that the old program left open.
   Duration heard_outlet_{};
-  std::map<std::string, uint64_t> first_swaps_;  // How many each outlet had when `finishing` began.
 };
 
 }  // namespace keel

@@ -1,5 +1,5 @@
-// VMs that call each other end their programs in turn. One that is ending takes no requests, and its grace
-// stands still while a callee is silent, so two at once could wait for each other for ever.
+// VMs that call each other end their programs in turn. One that is ending takes no requests, and is not
+// killed while it waits for a callee, so two at once could wait for each other for ever.
 //
 // Each shows that it is about to end before it asks its callees. So of any that form a ring, the last to ask
 // sees another, and goes on serving.

@@ -404,10 +404,9 @@ void Node::declare(VmId vm, const Environment& seen, const Environment& wanted, 
   primary != nullptr ? primary->declare(seen, wanted, std::move(done)) : done(not_yet());
 }
 
-void Node::owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged,
-                      Callback<DebtReport> done) {
+void Node::owed_swaps(const std::string& name, const Acknowledgement& seen, Callback<DebtReport> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->owed_swaps(acknowledged, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->owed_swaps(seen, std::move(done)) : done(not_yet());
 }
 
 Result<std::optional<Program>> Node::program(VmId vm) const {

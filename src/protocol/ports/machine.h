@@ -59,8 +59,6 @@ struct Vitals {
   bool old_kernel = false;  // An earlier release loaded it.
   bool took_no_term =
       false;  // It has surely not been told of a SIGTERM: it ignores or blocks any that it was sent.
-  // A service may be between two tries of a swap, or any other program between two swaps of a transfer.
-  bool expects_caller = false;
   bool sees_to_end = false;  // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
   Owing owing;               // As of its latest cut or sleep, and never with a list.
 };
@@ -79,8 +77,7 @@ struct Epoch {
   bool root_laid = false;  // Its kernel has put a restart's files on the disk, and done nothing since.
   std::vector<Passing> passings;
   bool switching =
-      false;  // Its kernel exchanged one release's files for another's, before the program began.
-  bool expects_caller = false;  // As in Vitals, but at the instant of the cut.
+      false;    // Its kernel exchanged one release's files for another's, before the program began.
   Owing owing;  // With the list, if it is known, in a last epoch and in the first after `list_owed`.
   std::vector<GuestCall> calls;
 
@@ -145,8 +142,6 @@ class Machine {
   virtual std::optional<Duration> own_time() const { return {}; }
   virtual bool is_idle() const { return true; }      // It sleeps, and an input would wake it.
   virtual Duration read_wait() const { return {}; }  // How long one read of its images has been under way.
-  // While this is set, a service cannot finish writing a new swap's form, as when too many are open.
-  virtual void hold_swaps(bool /*hold*/) {}
   // Has an epoch with Owing::list cut soon, even if the guest sleeps.
   virtual void list_owed() {}
   // What a service can read at its outlet's URL, by rising serial. Only the first 1,025 are shown.

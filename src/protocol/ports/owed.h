@@ -1,5 +1,6 @@
 // The outcomes that a service is owed. A swap's outcome is owed from the moment when the swap is made until
-// the program has had it: it has read the whole response, and all its threads have then blocked.
+// the program has *consumed* it, by reading the whole response. Kernels of 0.5.0 and 0.6.0 count some as
+// owed for longer.
 //
 // The service's kernel keeps the set in the guest's memory, so every checkpoint has it.
 #pragma once
@@ -42,13 +43,14 @@ struct Owing {
   // False for an old kernel, and for a program that is no service. All but `first_kernel` is then empty.
   bool known = false;
   bool first_kernel = false;  // The guest has the kernel of release 0.2.0.
-  bool blocked = false;       // All the program's threads are.
+  bool keeps_read = false;    // It has OwedList::consumed, which the kernel of 0.5.0 lacks.
   uint64_t newest = 0;        // The highest serial that is owed, or 0 if none is.
   uint64_t last = 0;          // The serial of the latest to become owed, or 0 if it has made no swap.
   uint64_t acknowledges = 0;  // The program has acknowledged what it inherited, up to this serial.
   std::optional<OwedList> list;
 
-  bool owes_beyond(uint64_t acknowledged) const { return newest > acknowledged; }
+  // The kernel was stopped just as it made one, so its counts may lack that.
+  bool is_amid_payment() const { return newest > last; }
 };
 
 // An outcome that an earlier program was still owed at its end. Its serial rises over the VM's whole life.

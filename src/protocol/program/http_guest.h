@@ -70,6 +70,11 @@ inline bool is_by_keel(std::string_view reply) {
   return reply.substr(0, reply.find("\r\n\r\n")).find("\r\nKeel-Error:") != std::string_view::npos;
 }
 
+// Whether the kernel says that the program gave no whole response.
+inline bool says_no_response(std::string_view reply) {
+  return reply.starts_with("HTTP/1.1 502 Bad Gateway\r\nKeel-Error: no-response\r\n");
+}
+
 // Whether the kernel says that it gave the program nothing of the request.
 inline bool says_not_run(std::string_view reply) {
   return reply.starts_with("HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\n");

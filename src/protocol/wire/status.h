@@ -154,6 +154,10 @@ struct VmStatus {
   std::optional<BackupStatus> backup;  // Nothing unless it is chosen for backups.
   bool worth_backing_up = false;       // It is known to be neither a drill nor half imported.
   std::optional<std::vector<PendingOutput>> pending;  // A holder of 0.5.0 does not say.
+  // A holder of 0.6.0 says none of these.
+  std::optional<bool> has_paid;   // The present program has made a payment that nobody has acknowledged.
+  std::optional<bool> ever_paid;  // Any of its programs has made one.
+  bool undeclared_payer = false;  // It has paid, and has no declaration by which it could be restarted.
 };
 
 // How much a replica's log is worth in a takeover.

@@ -37,11 +37,10 @@ void DaemonLink::show(const Vitals& vitals, const OwingFrame& owing) {
   control_.free_pages = vitals.free_bytes / kPageSize;
   control_.old_kernel = vitals.old_kernel;
   control_.took_no_term = vitals.took_no_term;
-  control_.expects_caller = vitals.expects_caller;
   control_.sees_to_end = vitals.sees_to_end;
   control_.owing.known = owing.known;
   control_.owing.first_kernel = owing.first_kernel;
-  control_.owing.blocked = owing.blocked;
+  control_.owing.keeps_read = owing.keeps_read;
   control_.owing.newest = owing.newest;
   control_.owing.last = owing.last;
   control_.owing.acknowledges = owing.acknowledges;

@@ -35,13 +35,11 @@ class DaemonLink {
   Time lapsed_at() const { return Time(Duration(control_.lapsed_ns)); }
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
-  bool holds_swaps() const { return control_.hold_swaps != 0 && !passes_hold_; }
   bool wants_list() const { return control_.lists_wanted != lists_wanted_; }
   bool take_want_of_list() {
     const uint32_t wanted = control_.lists_wanted;
     return std::exchange(lists_wanted_, wanted) != wanted;
   }
-  void pass_hold() { passes_hold_ = true; }
   // Around a sleep that the guest has asked for.
   void falls_asleep(Time now) { control_.slept_ns -= now.time_since_epoch().count(); }
   void wakes(Time now) { control_.slept_ns += now.time_since_epoch().count(); }
@@ -114,7 +112,6 @@ class DaemonLink {
   bool up_ = false;
   bool rewind_next_ = false;
   bool ring_grown_ = false;
-  bool passes_hold_ = false;
 };
 
 }  // namespace keel::vm

@@ -41,8 +41,6 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     if (!input && thread && guest.clock() < deadline) return std::nullopt;
   }
   if (!input) {
-    if (guest.state.transfer == Transfer::begun && !wanted.outcomes_only && !guest.has_open_swaps())
-      guest.state.transfer = Transfer::polled;
     scheduler.hurry();
     return KEEL_NOTHING;
   }
@@ -100,12 +98,6 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
       !memory.allows(call.value, call.value_size, PROT_READ)) {
     return -EFAULT;
   }
-  const bool by_kernel = guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0;
-  // A thread that asks for itself could not be told when to try again.
-  if (guest.link.holds_swaps() && by_kernel) {
-    guest.state.held_outlets |= uint64_t{1} << outlet;
-    return -EAGAIN;
-  }
   SwapNumbers& numbers = guest.outlets[outlet];
   if (numbers.next >= numbers.oldest_open + open_swaps_each(guest.outlets.size())) return -EAGAIN;
   std::optional<std::string_view> expected;
@@ -114,7 +106,6 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
   // A guest that took this for what a key holds must neither store it nor try again with it for ever.
   if (expected == KEEL_TOO_LARGE_TEXT || value == KEEL_TOO_LARGE_TEXT) return -EMSGSIZE;
   guest.state.made_swap = 1;
-  if (!by_kernel) guest.state.transfer = Transfer::begun;
   guest.link.send_swap(outlet, memory.readable(call.key, call.key_size), expected, value);
   return static_cast<int64_t>(SwapId{outlet, numbers.next++}.pack());
 }
@@ -131,11 +122,6 @@ int64_t call_outlet(Guest& guest, uint64_t address) {
   if (!memory.allows(order.head, order.head_size, PROT_READ) ||
       !memory.allows(order.body, order.body_size, PROT_READ))
     return -EFAULT;
-  if (order.frame.step == static_cast<uint32_t>(CallStep::made) && guest.link.holds_swaps() &&
-      order.passes_hold == 0) {
-    guest.state.held_outlets |= uint64_t{1} << order.frame.outlet;
-    return -EAGAIN;
-  }
   guest.link.send_call(order.frame, memory.readable(order.head, order.head_size),
                        memory.readable(order.body, order.body_size));
   return 0;

@@ -131,19 +131,6 @@ bool Guest::has_open_swaps() const {
   return std::ranges::any_of(outlets, [](const SwapNumbers& numbers) { return numbers.open() > 0; });
 }
 
-// A timed wait may be a pause in a transfer, or a tick of an idle program. Only what follows it can tell.
-void Guest::note_asleep(bool awaits_requests, int64_t deadline) {
-  constexpr Duration kShortestPause = 2s;  // It may consist of many short waits. A delete waits for longer.
-  if (state.transfer == Transfer::none || has_open_swaps()) return;
-  const bool is_paused = state.transfer == Transfer::paused;
-  if (deadline == kNever || (is_paused && clock() >= state.transfer_resumes_by)) {
-    state.transfer = Transfer::none;
-  } else if (!is_paused && (awaits_requests || state.transfer == Transfer::polled)) {
-    state.transfer = Transfer::paused;
-    state.transfer_resumes_by = std::max(deadline, clock() + kShortestPause.count());
-  }
-}
-
 void Guest::show_vitals() { show_vitals(read_owing(*this)); }
 
 void Guest::show_vitals(const OwingFrame& owing) {
@@ -152,7 +139,6 @@ void Guest::show_vitals(const OwingFrame& owing) {
              .old_kernel = has_old_kernel(state),
              .took_no_term = state.took_term == 0 &&
                              (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
-             .expects_caller = state.may_be_between_swaps(),
              .sees_to_end = kernel_sees_to_end()},
             owing);
 }
@@ -220,7 +206,6 @@ void Guest::cut(bool last) {
                  .exited = state.exited != 0,
                  .exit_code = state.exit_code,
                  .exit_signal = state.exit_signal,
-                 .expects_caller = state.may_be_between_swaps(),
                  .owing = owing});
 }
 

@@ -51,7 +51,6 @@ class Guest {
   uint32_t largest_mapping() const;
   void show_vitals();
   bool has_open_swaps() const;
-  void note_asleep(bool awaits_requests, int64_t deadline);
 
  private:
   void show_vitals(const OwingFrame& owing);

@@ -35,9 +35,10 @@ bool Inputs::has(uint32_t kinds) {
          ((kinds & kAbandonments) != 0 && !abandoned_.empty());
 }
 
-// Every release's kernel tries its swaps again after any outcome, and ignores one that is not for its own.
+// A restart on a host of 0.6.0 or before may have held the guest's swaps back. Every release's kernel tries
+// them again after any outcome, and ignores one that is not for its own.
 std::optional<Inputs::Input> Inputs::end_of_hold() {
-  if (held_outlets_ == 0 || link_.holds_swaps()) return std::nullopt;
+  if (held_outlets_ == 0) return std::nullopt;
   const uint32_t type = KEEL_OUTCOME;
   const uint64_t number = SwapId{static_cast<size_t>(std::countr_zero(held_outlets_)), 0}.pack();
   made_up_.assign(kEventHeaderSize + 1, '\0');

@@ -238,10 +238,7 @@ bool KernelHost::serve_call() {
       result = a >= guest_.sizes.disk_pages ? -EINVAL : guest_.disk.discard(a) ? 0 : -EAGAIN;
       break;
     case KernelCall::holds_swaps:
-      result = guest_.link.holds_swaps() ? 1 : 0;
-      break;
     case KernelCall::passes_hold:
-      guest_.link.pass_hold();
       break;
     case KernelCall::expects_caller:
       guest_.state.expects_caller = a;

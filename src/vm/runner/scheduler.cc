@@ -146,7 +146,6 @@ void Scheduler::wait(const int64_t& deadline, uint32_t inputs) {
     const bool parked = now < until && !guest_.inputs.has(inputs) && !guest_.pieces.are_news() &&
                         guest_.state.has_untold_standstill == 0;
     if (parked && inputs != kNoInput && !may_have_queue()) unanswered_ = 0;
-    if (parked) guest_.note_asleep((inputs & (kAnyEvent | kRequests)) != 0, deadline);
     const bool full = epoch_full();
     const Time due = std::min(cut_due_, output_due());
     const bool cut_wanted = full || now >= due || link.wants_list() || (parked && output_ != Output::none);

@@ -125,7 +125,6 @@ void TestVm::resume(Duration lease) {
                               {},
                               allows_paging,
                               allows_copy_on_write});
-  machine->hold_swaps(holds_swaps);
   machine->show_inherited(inherited);
   send_pace();
   machine->lease_until(std::chrono::steady_clock::now() + lease);

@@ -76,7 +76,6 @@ class TestVm {
   std::optional<Bytes> trial;
   // For the next `resume`.
   std::optional<uint64_t> terminate;
-  bool holds_swaps = false;
   bool allows_paging = true;
   bool allows_copy_on_write = true;
   std::vector<InheritedSwap> inherited;

@@ -20,14 +20,6 @@ uint64_t last_ticket = 0;
 size_t unfinished = 0;  // At all desks, with those whose responses come in parts.
 std::vector<CallDesk*> all_desks;
 
-// Only the host knows an outlet's own header for keys, but most have this word.
-std::string_view key_in(const HttpMessage& head) {
-  for (const auto& [name, value] : head.fields) {
-    if (strcasestr(name.c_str(), "idempotency") != nullptr) return value;
-  }
-  return {};
-}
-
 }  // namespace
 
 HeldWrite::HeldWrite(unsigned outlet, std::function<void()> on_loan)
@@ -89,12 +81,8 @@ SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std
                       text.size(),
                       as_word(body.data()),
                       body.size()};
-  if (swap->is_outcome) order.frame.serial = owed::add_call(name, first_line, body, key_in(head));
-  int64_t result = call_runner(vm::KernelCall::outlet_call, &order);
-  if (result == -EAGAIN && swap->is_outcome && owed::looks_like_a_retry(name)) {
-    order.passes_hold = 1;
-    result = call_runner(vm::KernelCall::outlet_call, &order);
-  }
+  if (swap->is_outcome) order.frame.serial = owed::add_call(name, first_line, body);
+  const int64_t result = call_runner(vm::KernelCall::outlet_call, &order);
   if (result < 0) {
     owed::withdraw(name);
     if (result == -EAGAIN) return nullptr;

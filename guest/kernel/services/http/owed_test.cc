@@ -15,9 +15,8 @@ using Steps = std::vector<std::string>;
 // Runs lab/guests/testing/caller.cc.
 class Caller : public TestVm {
  public:
-  explicit Caller(const Steps& steps, bool hold = false)
+  explicit Caller(const Steps& steps)
       : TestVm({.guest = "caller", .arguments = steps, .environment = {"KEEL_HTTP_PORT=8080"}}) {
-    holds_swaps = hold;
     on_epoch = [this](const Epoch& epoch) {
       known = epoch.owing.known;
       if (epoch.owing.list) latest = epoch.owing;
@@ -46,11 +45,6 @@ class Caller : public TestVm {
     return *latest;
   }
 
-  void await_block() {
-    while (!owing().blocked) continue;
-  }
-
-  // A writer that must wait keeps the program from counting as blocked.
   void await_sleep() {
     while (!machine->is_idle()) run_for(1ms);
   }
@@ -70,7 +64,7 @@ class Caller : public TestVm {
   }
 
   void send_term() {
-    await_block();
+    await_sleep();
     terminate = 1;
     move();
   }
@@ -79,36 +73,30 @@ class Caller : public TestVm {
   std::optional<Owing> latest;
 };
 
-TEST(Written, AFormIsNotTakenUnderAHoldAndItsWriterIsWokenAfterIt) {
-  Caller vm({"open", "nonblocking", "post=1", "await-room", "post=1"}, true);
+TEST(Written, AFormIsNotTakenWhileTheOutletIsFullAndItsWriterIsWokenAfterwards) {
+  Caller vm({"post-many=1024", "open", "nonblocking", "post=2000", "await-room", "post=2000"});
   vm.await("must wait");
   vm.await_sleep();
   vm.move();
   vm.await_sleep();
   EXPECT_EQ(vm.console, "must wait\n");
-  EXPECT_THAT(vm.swaps, IsEmpty());
-  EXPECT_THAT(vm.owed(), IsEmpty());
-  vm.machine->hold_swaps(false);
+  EXPECT_EQ(vm.swaps.size(), 1024);
+  EXPECT_EQ(vm.owed().back(), 1024);
+  vm.decide(1);
   vm.await("wrote\n");
-  EXPECT_EQ(vm.swaps.size(), 1);
+  EXPECT_EQ(vm.swaps.size(), 1025);
 }
 
-TEST(Written, AKnownNumberPassesAHoldAndANewOneBehindItDoesNot) {
-  Caller vm(
-      {"open", "post=1", "close", "await-term", "open", "nonblocking", "post-two=2", "await-input", "read"});
-  vm.decide(1);
-  vm.holds_swaps = true;
-  vm.send_term();
-  vm.await("200 OK");
-  EXPECT_THAT(vm.console, HasSubstr("wrote part\n"));
-  EXPECT_EQ(vm.swaps.size(), 1);
+TEST(Written, AKnownNumberPassesAFullOutletAndANewOneBehindItDoesNot) {
+  Caller vm({"post-many=1024", "open", "nonblocking", "post-two=2000"});
+  vm.await("wrote part\n");
+  EXPECT_EQ(vm.swaps.size(), 1024);
 }
 
 TEST(Written, AWriteWaitsWhileTooManyAreOpen) {
   Caller vm({"post-many=1025", "say=done"});
   ASSERT_TRUE(vm.run_until([&] { return vm.swaps.size() >= 1024; }));
   vm.await_sleep();
-  EXPECT_FALSE(vm.owing().blocked);
   EXPECT_EQ(vm.swaps.size(), 1024);
   EXPECT_EQ(vm.console, "");
   vm.decide(1);
@@ -118,18 +106,18 @@ TEST(Written, AWriteWaitsWhileTooManyAreOpen) {
 
 TEST(Owed, AnOutcomeIsListedUntilItsLastByteIsRead) {
   Caller vm({"open", "post=7", "read=20", "await-term", "read"});
-  vm.await_block();
+  vm.await("wrote");
   OwedSwap expected{
       .serial = 1, .swap = 1, .number = 7, .key = "k7", .value = std::string(256, 'v'), .value_size = 300};
   EXPECT_THAT(vm.owing().list->swaps, ElementsAre(expected));
   vm.decide(1, false);
   vm.await("409");
-  vm.await_block();
+  vm.await_sleep();
   expected.verdict = SwapVerdict::refused;
   EXPECT_THAT(vm.owing().list->swaps, ElementsAre(expected));
   vm.send_term();
   vm.await("Content-Length");
-  vm.await_block();
+  vm.await_sleep();
   EXPECT_THAT(vm.owed(), IsEmpty());
 }
 
@@ -138,7 +126,7 @@ TEST(Owed, ARetryConsumesWhatItsFirstTryLeftAndAskingAgainOwesItAnew) {
              "say=done"});
   vm.decide(1);
   vm.await("200 OK");
-  vm.await_block();
+  vm.await_sleep();
   EXPECT_THAT(vm.owed(), IsEmpty());
   vm.send_term();
   vm.await("done");
@@ -150,118 +138,34 @@ TEST(Owed, ALibraryNeedsTwoReadsForAResponse) {
   Caller vm({"open", "post-as-library=1", "read", "await-term", "read"});
   vm.decide(1);
   vm.await("read H\n");
-  vm.await_block();
+  vm.await_sleep();
   EXPECT_THAT(vm.owed(), ElementsAre(1));
   vm.send_term();
   vm.await("read TTP/1.1 200 OK");
 }
 
-TEST(Owed, OnceAProgramHasDroppedAResponseThoseThatItClosesOnStayOwedForAWhile) {
-  const Steps first{"open", "post=1", "read", "close", "sleep=1"};
-  const Steps rest{"open", "post=2", "read", "open", "post=3", "read", "close", "sleep=1", "abort"};
-  for (const bool drops : {false, true}) {
-    Steps steps = first;
-    if (drops) steps.insert(steps.end(), {"open", "post=1", "read"});
-    steps.insert(steps.end(), rest.begin(), rest.end());
-    Caller vm(steps);
-    for (uint64_t number = 1; number <= 3; ++number) vm.decide(number);
-    EXPECT_EQ(vm.owed_at_end(), drops ? std::vector<uint64_t>{3} : std::vector<uint64_t>{});
+// What a program does after it has read an outcome, and how it ends, must make no difference.
+TEST(Owed, AtEveryEndAnOutcomeIsEitherUnreadOrInTheRing) {
+  for (const std::string then : {"park", "spin", "close", "sleep=60000"}) {
+    for (const std::string end : {"exit=0", "exit=1", "exit=143", "abort"}) {
+      SCOPED_TRACE(then + ' ' + end);
+      Caller vm({"open", "post=1", "open", "post=2", "read=20", "thread", "open", "post=3", "read", then,
+                 "end", "await-term", end});
+      vm.decide(2);
+      vm.decide(3);
+      vm.await("Content-Length");
+      vm.terminate = 1;
+      vm.move();
+      EXPECT_THAT(vm.owed_at_end(), ElementsAre(1, 2));
+      EXPECT_THAT(vm.owing().list->consumed, ElementsAre(testing::Field(&OwedSwap::key, "k3")));
+    }
   }
-  Caller vm({"open", "post=1", "read", "post=1", "read", "close", "say=done"});
-  vm.decide(1);
-  vm.await("done");
-  for (int tries = 0; tries < 300 && !vm.owed().empty(); ++tries) vm.run_for(100ms);
-  EXPECT_THAT(vm.owed(), IsEmpty());
-}
-
-TEST(Owed, AWriterThatIsHeldBackIsNotIdleAndHasConsumedNothing) {
-  Caller vm({"open", "post=1", "read", "nonblocking", "post=2", "await-room"});
-  vm.await_block();
-  vm.machine->hold_swaps(true);
-  vm.decide(1);
-  vm.await("must wait");
-  vm.await_sleep();
-  EXPECT_FALSE(vm.owing().blocked);
-  EXPECT_THAT(vm.owed(), ElementsAre(1));
-}
-
-TEST(Owed, TheLatestThatWereConsumedAreKept) {
-  Caller vm({"open", "post=7", "read", "close", "sleep=1", "abort"});
-  vm.decide(1);
-  ASSERT_THAT(vm.owed_at_end(), IsEmpty());
-  EXPECT_THAT(vm.owing().list->consumed, ElementsAre(testing::Field(&OwedSwap::key, "k7")));
-}
-
-TEST(Owed, OneThatIsOwedAgainKeepsItsSerial) {
-  Caller vm(
-      {"open", "post=2", "thread", "open", "post=1", "read", "park", "end", "read", "sleep=1", "exit=1"});
-  vm.decide(2);
-  vm.await("200 OK");
-  vm.await_block();
-  vm.decide(1);
-  EXPECT_THAT(vm.owed_at_end(), ElementsAre(1));
-  EXPECT_EQ(vm.owing().newest, 2);
-}
-
-TEST(Owed, WhatIsReadStaysOwedWhileAnyThreadRuns) {
-  Caller vm({"thread", "spin", "end", "open", "post=1", "read", "sleep=50", "say=done"});
-  vm.decide(1);
-  vm.await("done");
-  EXPECT_FALSE(vm.owing().blocked);
-  EXPECT_THAT(vm.owed(), ElementsAre(1));
-}
-
-TEST(Owed, OnlyAnExitWithZeroConsumesWhatWasJustRead) {
-  for (const std::string end : {"exit=0", "exit=1", "abort"}) {
-    Caller vm({"open", "post=1", "open", "post=2", "read", end});
-    vm.decide(1);
-    vm.decide(2);
-    EXPECT_EQ(vm.owed_at_end(), (end == "exit=0" ? std::vector<uint64_t>{1} : std::vector<uint64_t>{1, 2}))
-        << end;
-  }
-}
-
-TEST(Owed, AfterSigtermTheReaderMustHaveGoneOn) {
-  for (const auto& [then, end, consumed] :
-       std::vector<std::tuple<std::string, std::string, bool>>{{"park", "exit=143", false},
-                                                               {"park", "exit=0", true},
-                                                               {"sleep=60000", "exit=143", true},
-                                                               {"say=ends", "exit=143", true},
-                                                               {"exit=143", "sleep=60000", true}}) {
-    // The first thread goes on only once the second has read.
-    Caller vm({"await-term", "open", "thread", "open", "post=1", "read", then, "end", "sleep=100", "post=2",
-               "read", "sleep=1", end});
-    vm.send_term();
-    vm.decide(1);
-    vm.await("200 OK");
-    if (then != "exit=143") vm.decide(2);
-    const auto owed = vm.owed_at_end();
-    EXPECT_EQ(std::ranges::count(owed, 1), consumed ? 0 : 1) << then << ' ' << end;
-  }
-}
-
-TEST(Owed, AnExitWithAnErrorOwesWhatAThreadReadJustBeforeItWasStopped) {
-  const auto owed_after = [](const std::string& then, const Steps& last) {
-    Steps steps{"open", "post=2", "thread", "open", "post=1", "read", then, "end", "read", "sleep=1"};
-    steps.insert(steps.end(), last.begin(), last.end());
-    Caller vm(steps);
-    vm.decide(2);
-    vm.await("200 OK");
-    vm.await_block();
-    EXPECT_THAT(vm.owed(), ElementsAre(2));
-    vm.decide(1);
-    return vm.owed_at_end();
-  };
-  EXPECT_THAT(owed_after("park", {"exit=1"}), ElementsAre(1));
-  EXPECT_THAT(owed_after("park", {"exit=0"}), IsEmpty());
-  EXPECT_THAT(owed_after("park", {"post=2", "exit=1"}), ElementsAre(2));
-  EXPECT_THAT(owed_after("sleep=60000", {"exit=1"}), IsEmpty());
 }
 
 TEST(Owed, TheNewestAreListedAndTheRestCounted) {
   Caller vm({"post-many=5000"});
   for (uint64_t number = 1; number <= 5000; ++number) vm.decide(number);
-  vm.await_block();
+  vm.await_sleep();
   const OwedList list = *vm.owing().list;
   ASSERT_EQ(list.swaps.size(), 1024);
   EXPECT_EQ(list.swaps.front().number, 5000 - 1023);
@@ -277,15 +181,16 @@ TEST(Owed, CallersThatComeBackAreTakenOutOfTheCount) {
   EXPECT_EQ(vm.owing().list->unlisted, 0);
 }
 
-TEST(Owed, ABusyProgramOwesNothingOnceItSleepsHoweverManyItHasRead) {
-  Caller vm({"call-many=2500", "say=done"});
-  for (uint64_t number = 1; number < 2500; ++number) vm.decide(number);
-  EXPECT_GE(vm.owing().list->unlisted, 2499 - 1024);
-  vm.decide(2500);
+TEST(Owed, TheRingHasTheLatestThatWereReadAndTheLastSerialCountsTheRest) {
+  Caller vm({"call-many=2500", "say=done", "spin"});
+  for (uint64_t number = 1; number <= 2500; ++number) vm.decide(number);
   vm.await("done");
-  vm.await_block();
-  EXPECT_EQ(vm.owing().newest, 0);
-  EXPECT_EQ(vm.owing().list->unlisted, 0);
+  const Owing owing = vm.owing();
+  EXPECT_EQ(owing.newest, 0);
+  EXPECT_EQ(owing.list->unlisted, 0);
+  EXPECT_EQ(owing.last, 2500);
+  ASSERT_EQ(owing.list->consumed.size(), 1024);
+  EXPECT_EQ(std::ranges::min(owing.list->consumed, {}, &OwedSwap::serial).number, 2500 - 1023);
 }
 
 TEST(Owed, TheImagesOfAProgramThatHasEndedGiveTheList) {
@@ -300,7 +205,7 @@ TEST(Owed, TheImagesOfAProgramThatHasEndedGiveTheList) {
 
 TEST(Owed, AnOverdueTimeoutComesBeforeAnOutcomeThatWaitedThroughAStop) {
   Caller vm({"thread", "open", "post=1", "read", "end", "sleep=400", "compute=5", "say=timeout"});
-  vm.await_block();
+  vm.await_sleep();
   vm.machine->finish();
   ASSERT_TRUE(vm.run_until([&] { return vm.stopped; }));
   vm.machine.reset();

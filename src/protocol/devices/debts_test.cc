@@ -1,0 +1,155 @@
+#include "protocol/devices/debts.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/devices/inbox_notes.h"
+
+namespace keel {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class DebtsTest : public testing::Test {
+ protected:
+  // A swap whose outcome the program has read. `owing` follows as a kernel's would.
+  void pay() {
+    const uint64_t serial = ++owing.last;
+    journal.record(device::Issued{{"key", std::nullopt, "value"}});
+    journal.record(device::Learned{journal.state().stream(kDefaultOutlet).issued()});
+    owing.list->consumed.push_back({.serial = serial, .number = serial, .verdict = SwapVerdict::made});
+  }
+
+  void end(const Owing& word, bool is_clean) {
+    journal.record(device::Ended{GuestExit{}});
+    debts.collect(word, {}, is_clean);
+  }
+
+  void load() {
+    debts.change_program();
+    journal.record(device::Ended{});
+    owing = {.known = true, .keeps_read = true, .list = OwedList{}};
+  }
+
+  // Each entry's id, and how many it only counts.
+  std::vector<std::pair<uint64_t, uint64_t>> listed() const {
+    std::vector<std::pair<uint64_t, uint64_t>> all;
+    for (const InheritedSwap& swap : debts.for_successor()) all.emplace_back(swap.serial, swap.count);
+    return all;
+  }
+
+  Journal journal;
+  Debts debts{journal};
+  Owing owing{.known = true, .keeps_read = true, .list = OwedList{}};
+};
+
+TEST_F(DebtsTest, AnUncleanEndListsAllThatWasReadAndHoldsTheNextProgram) {
+  pay();
+  pay();
+  end(owing, false);
+  load();
+  EXPECT_THAT(listed(), ElementsAre(Pair(1, 0), Pair(2, 0)));
+  EXPECT_TRUE(debts.holds_program());
+  EXPECT_FALSE(debts.has_paid());
+  EXPECT_TRUE(debts.has_ever_paid());
+}
+
+TEST_F(DebtsTest, ACleanEndOnlyInforms) {
+  pay();
+  end(owing, true);
+  load();
+  EXPECT_THAT(listed(), IsEmpty());
+  EXPECT_EQ(debts.report({}, {}).read.size(), 1);
+  EXPECT_FALSE(debts.holds_program());
+}
+
+TEST_F(DebtsTest, WhatTheKernelHasForgottenIsCounted) {
+  for (int count = 0; count < 100; ++count) pay();
+  owing.list->consumed.erase(owing.list->consumed.begin(), owing.list->consumed.begin() + 30);
+  end(owing, false);
+  EXPECT_EQ(listed().front(), std::pair(1UL, 30UL));
+  EXPECT_EQ(debts.count(), 100);
+}
+
+TEST_F(DebtsTest, AKernelWithoutARingGetsOneCountingEntry) {
+  pay();
+  pay();
+  end({.known = true, .last = 2, .list = OwedList{}}, false);
+  EXPECT_THAT(listed(), ElementsAre(Pair(1, 2)));
+}
+
+TEST_F(DebtsTest, AnAcknowledgementNeverAnswersForLaterSwapsOfAProgramWithoutAList) {
+  pay();
+  debts.acknowledge({1}, {});
+  EXPECT_FALSE(debts.has_paid());
+  pay();
+  pay();
+  debts.acknowledge({2}, {});
+  EXPECT_TRUE(debts.has_paid());
+  end({}, false);
+  load();
+  EXPECT_THAT(listed(), ElementsAre(Pair(3, 1)));
+  EXPECT_TRUE(debts.holds_program());
+}
+
+TEST_F(DebtsTest, OnlyTheLatestIdMakesAProgramOneThatHasNotPaid) {
+  pay();
+  debts.note_call(++owing.last);
+  debts.acknowledge({1}, owing);
+  EXPECT_TRUE(debts.has_paid());
+  owing.newest = 3;  // Its kernel was stopped halfway through a third.
+  debts.acknowledge({2}, owing);
+  EXPECT_TRUE(debts.has_paid());
+  owing.newest = 0;
+  debts.acknowledge({2}, owing);
+  EXPECT_FALSE(Debts(journal).has_paid());
+  pay();
+  end(owing, false);
+  EXPECT_THAT(listed(), ElementsAre(Pair(3, 0)));
+}
+
+TEST_F(DebtsTest, EntriesCanBeAcknowledgedOneByOne) {
+  pay();
+  pay();
+  end(owing, false);
+  load();
+  debts.note_call(owing.newest = owing.last = 1);
+  owing.list->swaps = {{.serial = 1}};
+  ASSERT_TRUE(debts.is_listed(3, false));
+  debts.acknowledge({.only = {2, 3}}, owing);
+  EXPECT_THAT(listed(), ElementsAre(Pair(1, 0)));
+  EXPECT_THAT(Debts(journal).report(owing, {}).present, IsEmpty());
+  EXPECT_FALSE(debts.is_listed(2, true) || debts.is_listed(3, false) || debts.seems_owed(owing));
+  EXPECT_TRUE(debts.has_paid());
+}
+
+TEST_F(DebtsTest, ABusyProgramStraysUntilWhatWasShownAfterwardsIsAcknowledged) {
+  pay();
+  pay();
+  debts.stray().set();
+  debts.stray().note_shown(2);
+  pay();
+  debts.stray().note_shown(3);
+  debts.acknowledge({1}, owing);
+  EXPECT_TRUE(Debts(journal).stray().is_set());
+  debts.acknowledge({2}, owing);
+  EXPECT_FALSE(Debts(journal).stray().is_set());
+}
+
+TEST_F(DebtsTest, ToStrayAgainOutdatesWhatWasShown) {
+  pay();
+  debts.stray().set();
+  debts.stray().note_shown(1);
+  pay();
+  inbox_notes::add_ended_tickets(journal, {7});
+  debts.stray().note_shown(2);
+  debts.acknowledge({1}, owing);
+  EXPECT_TRUE(debts.stray().is_set());
+  end(owing, false);
+  load();
+  EXPECT_FALSE(debts.stray().is_set());
+}
+
+}  // namespace
+}  // namespace keel
