@@ -35,6 +35,9 @@ struct AtStart {
 enum class Ending : uint8_t { success, failure, signal };
 void prepare_to_end(Ending ending);
 inline void (*at_end)(Ending ending) = nullptr;  // Part of that, if it is set.
+// As any process but the first ends, before its descriptors close. It must neither allocate nor wake a
+// thread.
+inline void (*at_end_of_child)(bool has_failed) = [](bool) {};
 
 // The guest's exit codes when its program cannot start, as a shell has them.
 inline constexpr int kCannotRun = 126;

@@ -197,6 +197,7 @@ void leave_program() {
 
 void end_process(int status) {
   Process& process = current_process();
+  at_end_of_child(status != 0);
   without_fail([&] {
     leave_program();
     current_thread().state = Thread::State::exited;

@@ -5,7 +5,8 @@
 namespace keel {
 namespace {
 
-using enum declared::SafeToEnd;
+using declared::SafeToEnd::between_requests;
+using declared::SafeToEnd::on_exit;
 using enum EndVerdict;
 
 TEST(CleanEnd, AProgramThatHasNotPaidCanAlwaysEnd) {
@@ -14,8 +15,8 @@ TEST(CleanEnd, AProgramThatHasNotPaidCanAlwaysEnd) {
 }
 
 TEST(CleanEnd, AnExitWithZeroShowsNothingByItself) {
-  EXPECT_EQ(judge_end({.has_paid = true}), EndVerdict::undeclared);
-  EXPECT_EQ(judge_end({.has_paid = true, .exited_with_0 = true}), EndVerdict::undeclared);
+  EXPECT_EQ(judge_end({.has_paid = true}), undeclared);
+  EXPECT_EQ(judge_end({.has_paid = true, .exited_with_0 = true}), undeclared);
   EXPECT_EQ(
       judge_end({.has_paid = true, .safe_to_end = between_requests, .exited_with_0 = true, .is_stray = true}),
       stray);

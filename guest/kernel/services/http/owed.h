@@ -2,6 +2,9 @@
 //
 // An outcome is *open* until the bank has decided, and then *unread* until the program has read the last byte
 // of a response that gives it. What the program does with it afterwards, no kernel can see.
+//
+// The host judges the program's end, but never hears of a child process's. So if a child fails, what it had
+// read is unread again, unless it was read while requests were open that have all ended since.
 #pragma once
 
 #include <keel/guest.h>
@@ -33,7 +36,9 @@ uint64_t add_call(Name name, std::string_view first_line, std::string_view body)
 void note_attention(Name name, bool attended);
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);
-void note_read(Name name);
+void note_read(Name name);  // By the current process.
+// Requests are numbered as they are accepted. Both are 0 if none is open.
+void note_open_requests(uint64_t first, uint64_t last);
 void note_end();
 
 // Of what earlier programs were owed.
