@@ -45,7 +45,7 @@ def succeeds(done):
 
 def move(c, vm="till"):
     """So that a holder which has seen nothing must judge."""
-    c.wait_until_protected(vm)
+    c.wait_for_vm(vm, lambda now: now["protected"])
     c.keel("vm", "move", vm, to=next(host for host in c.hosts if host != c.vm(vm)["primary"]))
 
 
@@ -74,7 +74,7 @@ def test_an_undeclared_payer_is_named_and_refused_until_the_refusals_command_is_
     assert "nothing says when it is safe to end" in keel(c, "vm", "show", "till").stdout
     assert keel(c, "vm", "delete", "till").returncode == REFUSED
     # A rehearsal of this program would fail, so none has begun.
-    assert refusal(c, "till", "--up-after", 5, "--", "abort", program=STARTER) == "undeclared"
+    assert "nothing says when" in till.restart("--env", "GOMEMLIMIT=malformed").stderr
 
     run_named_command(c, till.restart(), "set")
     assert c.keel("status")["undeclared_payers"] == []
@@ -227,7 +227,7 @@ def test_a_worker_that_pays_only_for_requests_is(c):
     settle = STARTER.with_name("settle")
     started(c, "create", "w", *BETWEEN, program=settle)
     for turn in range(1, 3):
-        c.send("w", f"pay alice {turn}")
+        c.send("w", f"settle key-{turn} paid")
         assert c.vm("w")["has_paid"]
         succeeds(start(c, "restart", "w", program=settle))
     succeeds(keel(c, "vm", "delete", "w"))
