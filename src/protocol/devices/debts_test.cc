@@ -64,6 +64,13 @@ TEST_F(DebtsTest, ACleanEndOnlyInforms) {
   EXPECT_FALSE(debts.holds_program());
 }
 
+TEST_F(DebtsTest, ACleanEndWithoutAListLeavesNothing) {
+  pay();
+  end({}, true);
+  EXPECT_THAT(listed(), IsEmpty());
+  EXPECT_FALSE(debts.awaits_collection());
+}
+
 TEST_F(DebtsTest, WhatTheKernelHasForgottenIsCounted) {
   for (int count = 0; count < 100; ++count) pay();
   owing.list->consumed.erase(owing.list->consumed.begin(), owing.list->consumed.begin() + 30);
