@@ -250,20 +250,21 @@ TlsTicket TlsStream::ticket() const {
 
 Result<size_t> TlsStream::read(std::span<char> into) {
   if (drained_ && is_quiet()) return 0;
+  if (ERR_peek_error() != 0) ERR_clear_error();  // Other code left it. Looking costs less than clearing.
   size_t got = 0;
   if (SSL_read_ex(session_.get(), into.data(), into.size(), &got)) return got;
-  // Not SSL_get_error, which also heeds errors that other code left on this thread.
   if (SSL_want_read(session_.get()) && BIO_should_retry(SSL_get_rbio(session_.get()))) return 0;
+  // Once its error has left the queue, OpenSSL reports a fatal alert as it does close_notify.
+  if (input_ == Input::open)
+    input_ =
+        SSL_get_error(session_.get(), 0) == SSL_ERROR_ZERO_RETURN ? Input::ended_in_order : Input::broken;
   if (certificate_refused(ERR_peek_error())) {
     return fail(Errc::forbidden, "it refused our certificate: {}", problem());
   }
   return fail(error_ != 0 ? Errc::io : Errc::unavailable, "{}", problem());
 }
 
-bool TlsStream::has_ended_in_order() const {
-  ERR_clear_error();
-  return SSL_get_error(session_.get(), 0) == SSL_ERROR_ZERO_RETURN;
-}
+bool TlsStream::has_ended_in_order() const { return input_ == Input::ended_in_order; }
 
 void TlsStream::expect_bulk() { SSL_set_default_read_buffer_len(session_.get(), kReadBuffer); }
 

@@ -58,6 +58,7 @@ class TlsStream {
 
   struct Handshake;
   enum class Next : uint8_t { read, write, finish };
+  enum class Input : uint8_t { open, ended_in_order, broken };
 
   void handshake();
   Result<Next> step_handshake();
@@ -76,6 +77,7 @@ class TlsStream {
   size_t sent_ = 0;       // Of `encrypted_`.
   bool drained_ = false;  // The last receive emptied the socket, so the next would be wasted.
   size_t records_ = 0;    // Written under the present key.
+  Input input_ = Input::open;
   int error_ = 0;
 };
 
