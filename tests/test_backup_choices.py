@@ -2,14 +2,12 @@
 
 import shutil
 import subprocess
-from contextlib import suppress
 from datetime import datetime, timezone
 
 import pytest
 
 from backup_store import Store, await_backups
 from harness import wait_for
-from open_bugs import open_bug
 from test_backup_stores import books_in
 from test_backups import FAILED, REFUSED, create, objects, pay_and_back_up
 from test_data_dir import restart_with
@@ -116,15 +114,17 @@ def test_a_name_means_the_successors_vm_although_its_marks_are_lost(c, store, st
     assert books_in(store, new, "teller") == "sound 2"
 
 
-def test_deleting_a_held_copy_ends_the_original_that_it_replaced(c, store, start_cluster):
+@pytest.mark.parametrize("suffix", ["", "-2"])
+def test_deleting_a_held_copy_ends_the_original_that_it_replaced(c, store, start_cluster, suffix):
     for name in ("replaced", "tried"):
         create(c, name)
         then = pay_and_back_up(c, name, 1)
     assert c.send("replaced", "pay later") == "paid 2"
     new = successor_of(c, start_cluster)
     for name in ("tried", "replaced"):
-        store.run("restore", name, into=new, at=then, replace=name == "replaced", exits=REFUSED)
-        new.keel("vm", "delete", name)
+        store.run("restore", name, *[f"--suffix={suffix}"] * bool(suffix), into=new, at=then,
+                  replace=name == "replaced", exits=REFUSED)
+        new.keel("vm", "delete", name + suffix)
     wait_for(lambda: store.of_one("list", "replaced")["deleted"], "the original's mark", 15)
     assert store.of_one("verify", "name=*")["name"] == "tried"
 
@@ -144,7 +144,6 @@ def test_a_prune_drops_an_original_of_a_lost_cluster_once_its_copy_is_deleted(c,
     assert not objects(store, original)
 
 
-@open_bug("a copy's deletion marks only the originals that had its name")
 def test_a_prune_drops_such_an_original_if_its_copy_had_another_name(c, store, start_cluster):
     original = create(c, "teller")
     pay_and_back_up(c, "teller", 1)
@@ -152,9 +151,7 @@ def test_a_prune_drops_such_an_original_if_its_copy_had_another_name(c, store, s
     store.run("restore", "teller", "--suffix=-2", into=new, replace=True, start=True)
     await_backups(new, "teller-2")
     new.keel("vm", "delete", "teller-2")
-    wait_for(lambda: any(vm["deleted"] for vm in store.run("list")["vms"]), "the first mark")
-    with suppress(TimeoutError):
-        wait_for(lambda: all(vm["deleted"] for vm in store.run("list")["vms"]), "the marks of both", 5)
+    wait_for(lambda: all(vm["deleted"] for vm in store.run("list")["vms"]), "the marks of both", 15)
     new.dev("kill", *new.hosts)  # A later host's mark would move the time.
     store.run("prune", "teller", before=datetime.now(timezone.utc).isoformat(), deleted=True)
     assert not objects(store, original)

@@ -8,11 +8,29 @@
 namespace keel::backup {
 namespace {
 
+bool is_empty(const History& history) {
+  return !history.marked(Mark::Kind::began) && history.listed().empty();
+}
+
+// A copy knows its originals only by their ids, and they may have had other names.
+Result<History> open_by_id(ObjectStore& store, const VmFolder& likely) {
+  Result<History> history = History::open(store, likely);
+  if (!history || !is_empty(*history)) return history;
+  const Result<std::vector<std::string>> folders = store.folders("");
+  KEEL_TRY(folders);
+  for (const std::string& folder : *folders) {
+    const std::optional<VmFolder> vm = VmFolder::parse(folder);
+    if (vm && vm->id == likely.id) return History::open(store, *vm);
+  }
+  return history;
+}
+
 // Whatever its labels are now, the VM may have been backed up once.
-Result<> mark_deleted(ObjectStore& store, const VmFolder& vm, const Deletion& deletion) {
-  const Result<History> history = History::open(store, vm);
+Result<> mark_deleted(ObjectStore& store, const VmFolder& named, const Deletion& deletion) {
+  const Result<History> history = deletion.replaced ? open_by_id(store, named) : History::open(store, named);
   KEEL_TRY(history);
-  if (!deletion.begun && !history->marked(Mark::Kind::began) && history->listed().empty()) return {};
+  if (!deletion.begun && is_empty(*history)) return {};
+  const VmFolder& vm = history->vm();
   Generation last = deletion.generation;
   for (const StoredObject& object : history->listed()) {
     if (deletion.replaced) last = std::max(last, object.position.generation);

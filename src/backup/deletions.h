@@ -11,7 +11,7 @@ struct Deletion {
   int64_t time_ms = 0;
   Generation generation;            // The VM had none above it. 0 in what 0.5.0 saved.
   bool begun = false;               // Its backup had, though nothing may have reached the store yet.
-  bool replaced = false;            // A copy took its place, so all that the store has of it is over.
+  bool replaced = false;            // A copy took its place, perhaps under another name. All of it is over.
   CheckpointNumber checkpoint = 0;  // The last that this host knew of.
 };
 
