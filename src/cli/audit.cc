@@ -47,6 +47,7 @@ class Reader {
   }
   const std::set<std::string>& unreadable_files() const { return unreadable_; }
   const std::set<std::string>& damaged_copies() const { return damaged_; }
+  const Json& disputed_lines() const { return disputed_; }
 
  private:
   Result<> list_files() {
@@ -92,6 +93,9 @@ class Reader {
     if (file.copies.empty() || !compared.whole) unreadable_.insert(file.name);
     file.copies.clear();
     for (const std::string& host : compared.damaged) damaged_.insert(fmt::format("{}:{}", host, file.name));
+    for (const auto& [offset, hosts, line] : compared.disputed)
+      disputed_.push_back(
+          {{"id", fmt::format("{}-{}", file.name, offset)}, {"hosts", hosts}, {"line", line}});
     std::map<uint64_t, Json> found;
     for (Json& in : compared.lines) {
       if (in.contains("at") && wanted(in)) {
@@ -119,9 +123,10 @@ class Reader {
   EveryHost& hosts_;
   const Options& options_;
   std::vector<std::string> silent_;
-  std::vector<File> files_;               // The latest first.
-  std::set<std::string> unreadable_;      // In part, or altogether.
-  std::set<std::string> damaged_;         // As HOST:FILE.
+  std::vector<File> files_;           // The latest first.
+  std::set<std::string> unreadable_;  // In part, or altogether.
+  std::set<std::string> damaged_;     // As HOST:FILE.
+  Json disputed_ = Json::array();
   std::multimap<int64_t, Json> actions_;  // By time.
 };
 
@@ -161,7 +166,8 @@ Result<> audit(Cli& cli, ApiClient& api, const Options& options) {
              {"silent_hosts", reader.silent()},
              {"missing_files", missing},
              {"unreadable_files", reader.unreadable_files()},
-             {"damaged_copies", reader.damaged_copies()}},
+             {"damaged_copies", reader.damaged_copies()},
+             {"disputed_lines", reader.disputed_lines()}},
             table(rows));
   if (!missing.empty())
     fmt::print(stderr, "keel: actions are missing: no host that answers has the trail's file {}\n",
@@ -172,6 +178,9 @@ Result<> audit(Cli& cli, ApiClient& api, const Options& options) {
   if (!reader.damaged_copies().empty())
     fmt::print(stderr, "keel: damaged copies of the trail were passed over: {}\n",
                some_of(reader.damaged_copies()));
+  for (const Json& version : reader.disputed_lines())
+    fmt::print(stderr, "keel: the copies of a line differ, and nothing shows which is right: {}\n",
+               printable(to_text(version)));
   if (!reader.unreadable_files().empty())
     fmt::print(
         stderr,

@@ -11,9 +11,16 @@
 namespace keel::cli {
 
 struct AuditLines {
+  struct Version {
+    uint64_t offset = 0;
+    std::vector<std::string> hosts;
+    Json line;
+  };
+
   std::vector<Json> lines;        // In the file's order.
   std::set<std::string> damaged;  // The hosts whose copies differ from those lines.
-  bool whole = true;              // Else some line is in no copy, or its copies are evenly divided.
+  std::vector<Version> disputed;  // Each version of the lines that have several, none of which shows damage.
+  bool whole = true;              // Else some line is in no copy, or is disputed.
 };
 
 // `copies` are by host. A sound copy may be only the beginning of the file.

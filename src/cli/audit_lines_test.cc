@@ -2,16 +2,20 @@
 
 #include <gtest/gtest.h>
 
+#include "base/line_sums.h"
+
 namespace keel::cli {
 namespace {
 
-std::string sound_file() {
+std::string without_sum(std::string object) { return std::move(object) + "\n"; }
+
+std::string sound_file(std::string (*line_of)(std::string) = without_sum) {
   std::string text;
   for (const char* vm : {"first", "second"}) {
     const size_t at = text.size();
     Json action{{"at", at}, {"time_ns", 5}, {"by", "operator:ana"}, {"via", "h1"}, {"action", "vm stop"}};
     action.update({{"vm", vm}, {"host", nullptr}, {"parameters", Json::object()}});
-    text += to_text(action) + "\n" + to_text(Json{{"result_of", at}, {"status", 200}}) + "\n";
+    text += line_of(to_text(action)) + line_of(to_text(Json{{"result_of", at}, {"status", 200}}));
   }
   return text;
 }
@@ -25,18 +29,41 @@ TEST(AuditLines, ACopyMayEndAnywhere) {
   }
 }
 
-TEST(AuditLines, AnyBadBitIsOutvotedOrElseReported) {
+std::string with_bad_bit(std::string text, size_t bit) {
+  text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << (bit % 8)));
+  return text;
+}
+
+TEST(AuditLines, WithSumsOneSoundCopyIsEnough) {
+  const std::string sound = sound_file(line_sums::line_of);
+  const std::vector<Json> lines = compare_copies({{"h1", sound}}).lines;
+  ASSERT_EQ(lines.size(), 4);
+  for (size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    const std::string bad = with_bad_bit(sound, bit);
+    const AuditLines file = compare_copies({{"h1", bad}, {"h2", bad}, {"h3", sound}});
+    EXPECT_TRUE(file.whole && file.lines == lines) << bit;
+    EXPECT_EQ(file.damaged, (std::set<std::string>{"h1", "h2"})) << bit;
+  }
+}
+
+TEST(AuditLines, WithoutSumsNoMajorityPassesABadBitOrBlamesTheSoundCopy) {
   const std::string sound = sound_file();
   const std::vector<Json> lines = compare_copies({{"h1", sound}}).lines;
   for (size_t bit = 0; bit < 8 * sound.size(); ++bit) {
-    std::string bad = sound;
-    bad[bit / 8] = static_cast<char>(bad[bit / 8] ^ (1 << (bit % 8)));
-    const AuditLines of_three = compare_copies({{"h1", bad}, {"h2", sound}, {"h3", sound}});
-    EXPECT_TRUE(of_three.whole && of_three.lines == lines) << bit;
-    EXPECT_EQ(of_three.damaged, std::set<std::string>{"h1"}) << bit;
-    const AuditLines of_two = compare_copies({{"h1", bad}, {"h2", sound}});
-    EXPECT_TRUE(!of_two.whole || of_two.lines == lines) << bit;
-    EXPECT_FALSE(of_two.damaged.contains("h2")) << bit;
+    const std::string bad = with_bad_bit(sound, bit);
+    for (const std::string& second : {bad, sound}) {
+      const AuditLines file = compare_copies({{"h1", bad}, {"h2", second}, {"h3", sound}});
+      EXPECT_FALSE(file.damaged.contains("h3")) << bit;
+      if (file.whole) {
+        EXPECT_TRUE(file.lines == lines && file.damaged.contains("h1")) << bit;
+        continue;
+      }
+      std::vector<Json> shown = file.lines;
+      for (const AuditLines::Version& version : file.disputed) {
+        if (version.hosts.back() == "h3") shown.push_back(version.line);
+      }
+      EXPECT_TRUE(file.disputed.size() == 2 && std::ranges::is_permutation(shown, lines)) << bit;
+    }
   }
 }
 

@@ -1,15 +1,16 @@
 """Audit files that an earlier release wrote, whose lines have no sums."""
 
+import json
+
 from harness import wait_for
-from open_bugs import open_bug
 from test_audit import folder_of, misspell, trail
+from test_restart import keel
 from upgrade.servers import H1, HOSTS
 from upgrade.test_old_applies import released
 from upgrade.test_old_roots import upgrade_together
 from upgrade.test_rolling import site  # noqa: F401
 
 
-@open_bug("repair copies a changed letter in an old audit file, which outvotes the sound copy", race=True)
 @released("0.5.0")
 def test_a_repair_does_not_let_a_changed_letter_outvote_the_sound_copy(site):  # noqa: F811
     c = site.cluster
@@ -33,4 +34,9 @@ def test_a_repair_does_not_let_a_changed_letter_outvote_the_sound_copy(site):  #
     site.start(H1)
     assert site.await_start(H1)
     wait_for(lambda: c.get("/v1/status")["hosts"]["up"] == len(HOSTS), "every host")
-    assert trail(c, all=True) == actions
+    done = keel(c, "--json", "audit", "--all")
+    read = json.loads(done.stdout)
+    assert done.returncode == 1 and read["damaged_copies"] == []
+    assert {version["line"]["action"]: H1 in version["hosts"] for version in read["disputed_lines"]} == {
+        "host uncordon": True, "host uncordoo": False}
+    assert read["actions"] == [action for action in actions if action["action"] != "host uncordon"]
