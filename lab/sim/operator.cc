@@ -158,7 +158,26 @@ void Operator::set_hosts(const std::string& vm, std::vector<HostId> hosts) {
 
 void Operator::set_running(const std::string& vm, bool run) {
   world_.sim.trace("operator: {} {}", run ? "start" : "stop", vm);
-  change_goal(vm, [run](const VmRecord&, Goal& goal) { goal.run = run; });
+  const std::shared_ptr<Command> earlier = std::exchange(run_commands_[vm], std::make_shared<Command>());
+  if (earlier) earlier->wanted = false;
+  // The earlier one may be on its way to the lease store, unless it has been answered.
+  send_run_command(vm, run, run_commands_[vm], /*fences=*/earlier && !earlier->answered);
+}
+
+// As through the API: a command that its operator has given up changes nothing any more.
+void Operator::send_run_command(const std::string& vm, bool run, const std::shared_ptr<Command>& command,
+                                bool fences) {
+  Host& host = world_.any_host();
+  host.run([&host, vm, run, command, fences] {
+    const auto changed = [run, command](const VmRecord& record) -> Result<Goal> {
+      if (!command->wanted) return fail(Errc::unavailable, "the operator has gone");
+      Goal goal = record.goal;
+      if (!goal.deleted) goal.run = run;
+      return goal;
+    };
+    const auto done = [command](const Result<VmRecord>& made) { command->answered |= made.has_value(); };
+    host.node().change_goal(vm, changed, done, fences);
+  });
 }
 
 RestartRequest Operator::restart_request(const std::string& vm, Prelude prelude) {

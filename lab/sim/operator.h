@@ -44,6 +44,13 @@ class Operator {
   int ring_size = 2;  // With that, a VM of the ring calls the next in place of kCallee.
 
  private:
+  struct Command {
+    bool wanted = true;
+    bool answered = false;
+  };
+
+  void send_run_command(const std::string& vm, bool run, const std::shared_ptr<Command>& command,
+                        bool fences);
   void acknowledge_whenever_held(const std::string& vm);
   Environment choose_settings(const std::string& vm);
   void change_goal(const std::string& vm, std::function<void(const VmRecord&, Goal&)> change);
@@ -54,6 +61,7 @@ class Operator {
   Clients& clients_;
   std::set<std::string> deleting_;
   std::set<std::string> restarted_;
+  std::map<std::string, std::shared_ptr<Command>> run_commands_;  // Each VM's latest start or stop.
 };
 
 }  // namespace keel::sim
