@@ -124,7 +124,6 @@ def test_a_store_below_a_mount_point_learns_of_a_deletion_while_it_was_unmounted
     point, share = c.directory / "point", c.directory / "share"
     for folder in (point, share):
         (folder / "keel").mkdir(parents=True)
-    c.add_settings(Store(c.directory / "key", point / "keel").make_key())
     mount = f"mount --bind {share} {point}"
 
     def on_each_host(command):
@@ -134,6 +133,7 @@ def test_a_store_below_a_mount_point_learns_of_a_deletion_while_it_was_unmounted
 
     for host in c.hosts:
         restart_with_mounts(c, host, mount)
+    c.add_settings(Store(c.directory / "key", point / "keel").make_key())
     for name in ("teller", "gone"):
         create(c, name)
     await_backups(c, "teller", "gone")

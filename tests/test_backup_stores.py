@@ -4,7 +4,6 @@ import itertools
 import os
 import re
 import shutil
-import subprocess
 import time
 from datetime import datetime, timezone
 
@@ -14,9 +13,6 @@ from backup_store import Store, await_backups
 from faulty_bucket import bucket_for
 from harness import BUILD, wait_for
 from test_backups import FAILED, create, objects, pay_and_back_up
-from test_data_dir import in_mounts_of, restart_with_mounts
-from test_old_lease_store import wait_until_status_says_why
-from test_restart import keel
 
 
 @pytest.fixture
@@ -112,124 +108,6 @@ def test_a_vm_that_is_deleted_while_its_first_write_is_on_its_way_fails_no_later
     wait_for(lambda: any(vm["deleted"] for vm in bucket.store.run("list")["vms"]), "the deletion's mark", 15)
     bucket.objects[late] = b""
     assert bucket.store.of_one("verify", "name=*")["name"] == "teller"
-
-
-def test_nothing_goes_into_the_bare_folder_of_a_share_that_is_unmounted(start_cluster):
-    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
-    point, share = c.directory / "backups", c.directory / "share"
-    share.mkdir()
-    mount = f"mount --bind {share} {point}"
-
-    def on_each_host(command):
-        for host in c.hosts:
-            subprocess.run(["nsenter", f"--target={c.server(host)['pid']}", "--mount", *command.split()],
-                           check=True)
-
-    for host in c.hosts:
-        restart_with_mounts(c, host, mount)
-    create(c, "teller")
-    pay_and_back_up(c, "teller", 1)
-    on_each_host(f"umount --lazy {point}")
-    assert c.send("teller", "pay unmounted") == "paid 2"
-    c.wait_for_vm("teller", lambda vm: vm["backup"]["lag_s"] > 0 and "mounted" in vm["backup"]["trouble"])
-    on_each_host(mount)
-    pay_and_back_up(c, "teller", 3)
-    assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 3"
-    assert not list(point.iterdir())
-
-
-@pytest.mark.parametrize("under_systemd", [False, True])
-def test_nothing_goes_into_a_bare_folder_that_hosts_find_at_their_start(start_cluster, under_systemd):
-    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
-    point, share, mounts = c.directory / "backups", c.directory / "share", c.directory / "mounts"
-    share.mkdir()
-    mounts.write_text(mount := f"mount --bind {share} {point}")
-    for host in c.hosts:
-        restart_with_mounts(c, host, f". {mounts}")
-    create(c, "teller")
-    pay_and_back_up(c, "teller", 1)
-    mounts.write_text(f"mount --bind {point} {point}" * under_systemd)  # As ReadWritePaths does.
-    c.dev("restart", *c.hosts)
-    assert c.send("teller", "pay unmounted") == "paid 2"
-    c.wait_for_vm("teller", lambda vm: list(point.iterdir()) or "no longer mounted" in str(vm["backup"]))
-    assert not list(point.iterdir())
-    for host in c.hosts:
-        in_mounts_of(c, host)(mount)
-    pay_and_back_up(c, "teller", 3)
-    assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 3"
-
-
-def test_nothing_goes_into_the_bare_folder_of_a_host_that_never_had_the_share(start_cluster):
-    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
-    point, share = c.directory / "backups", c.directory / "share"
-    share.mkdir()
-    restart_with_mounts(c, "h1", f"mount --bind {share} {point}")  # Whichever backup is chosen lacks it.
-    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
-    wait_for(lambda: [*point.glob("teller.*/9*"), *share.glob("teller.*/9*")], "a base")
-    assert not list(point.iterdir())
-
-
-def test_a_vm_whose_hosts_all_lack_the_share_says_so_and_is_sent_once_they_have_it(start_cluster):
-    c = start_cluster(hosts=4, racks=4, lease_members=1, backups=True)
-    point, share = c.directory / "backups", c.directory / "share"
-    share.mkdir()
-    (point / "NOT-MOUNTED").touch()
-    restart_with_mounts(c, "h4", mount := f"mount --bind {share} {point}")
-    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
-    c.wait_for_vm("teller", lambda vm: list(point.glob("teller.*")) or "lacks the mount" in str(vm["backup"]))
-    assert not list(point.glob("teller.*"))
-    for host in ("h1", "h2", "h3"):
-        restart_with_mounts(c, host, mount)
-        c.wait_until_protected("teller")
-    pay_and_back_up(c, "teller", 1)
-    assert not list(point.glob("teller.*"))
-    assert books_in(Store(c.directory / "backup.key", share), c, "teller") == "sound 1"
-
-
-def test_hosts_may_mount_one_share_at_different_depths(start_cluster):
-    c = start_cluster(hosts=4, racks=4, lease_members=1, backups=True)
-    point, share = c.directory / "backups", c.directory / "share"
-    (share / "keel").mkdir(parents=True)
-    (point / "keel").mkdir()
-    for config in c.directory.glob("servers/*/keeld.toml"):
-        config.write_text(config.read_text().replace(f'{point}"', f'{point}/keel"'))
-    restart_with_mounts(c, "h4", f"mount --bind {share}/keel {point}/keel")
-    for host in ("h1", "h2", "h3"):
-        restart_with_mounts(c, host, f"mount --bind {share} {point}")
-    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
-    wait_for(lambda: list(share.glob("keel/teller.*/9*")), "a base")
-
-
-def test_nothing_goes_into_a_bare_folder_after_the_lease_store_has_forgotten_the_mount(start_cluster):
-    c = start_cluster(hosts=4, racks=4, lease_members=1, backups=True)
-    point, share = c.directory / "backups", c.directory / "share"
-    share.mkdir()
-    snapshot = c.dev("snapshot", "lease-store")["snapshot"]
-    restart_with_mounts(c, "h4", f"mount --bind {share} {point}")
-    guest = {"program": BUILD / "guests/bookkeeper", "memory": 8, "disk": 1}
-    c.keel("vm", "create", "first", hosts="h4,h1,h2", **guest)
-    await_backups(c, "first")
-    c.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
-    c.dev("restart", "lease-store")
-    wait_until_status_says_why(c, "h1")
-    pay_and_back_up(c, "first", 1)
-    wait_for(lambda: keel(c, "lease-store", "rebuild").returncode == 0, "a rebuild")
-    c.keel("vm", "create", "teller", hosts="h1,h2,h3", **guest)
-    c.wait_for_vm("teller", lambda vm: list(point.iterdir()) or "lacks the mount" in str(vm["backup"]))
-    assert not list(point.iterdir())
-
-
-def test_the_machine_that_serves_the_share_needs_no_mount(start_cluster):
-    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
-    point, share = c.directory / "backups", c.directory / "share"
-    share.mkdir()
-    restart_with_mounts(c, "h1", f"mount --bind {share} {point}")
-    c.keel("vm", "create", "teller", program=BUILD / "guests/bookkeeper", memory=8, disk=1, hosts="h1,h2,h3")
-    pay_and_back_up(c, "teller", 1)
-    c.dev("kill", "h1")
-    point.rmdir()
-    point.symlink_to(share)
-    pay_and_back_up(c, "teller", 2)
 
 
 def test_a_base_that_is_asked_for_before_any_host_has_seen_the_store_is_a_new_one(start_cluster):

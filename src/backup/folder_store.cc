@@ -7,7 +7,7 @@
 
 #include "backup/object.h"
 #include "backup/object_store.h"
-#include "os/descriptor.h"
+#include "backup/store_folder.h"
 #include "storage/try.h"
 
 namespace keel::backup {
@@ -19,37 +19,36 @@ tl::unexpected<Error> cannot(std::string_view verb, const fs::path& path, int co
   return fail(Errc::io, "cannot {} {}: {}", verb, path.string(), std::strerror(code));
 }
 
-// Less those of unfinished objects, which begin with a dot.
-Result<std::vector<std::string>> names_in(const fs::path& folder) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error); !error && entry != end(entry); entry.increment(error)) {
-    if (std::string name = entry->path().filename(); !name.starts_with('.')) names.push_back(std::move(name));
+bool write_durably(int folder, const std::string& name, std::string_view bytes) {
+  const Descriptor file(openat(folder, name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+  if (!file) return false;
+  while (!bytes.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(write(*file, bytes.data(), bytes.size()));
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
   }
-  if (error) return cannot("read", folder, error.value());
-  std::ranges::sort(names);
-  return names;
+  return fsync(*file) == 0;
 }
 
 // It never makes its root, which may be missing because a volume is not mounted.
 class FolderStore final : public ObjectStore {
  public:
-  FolderStore(fs::path root, MountNote note) : root_(std::move(root)), guard_(std::move(note)) {}
+  explicit FolderStore(fs::path root) : root_(std::move(root)) {}
 
   Result<> put(const std::string& folder, const std::string& name, std::string_view bytes) override {
-    KEEL_TRY(check_root());
-    const fs::path place = root_ / folder;
-    if (mkdir(place.c_str(), ACCESSPERMS) == 0 ? !sync_path(root_) : errno != EEXIST)
-      return cannot("make", place);
-    const fs::path unfinished = place / fmt::format(".{}.{:x}", name, std::random_device()());
-    std::ofstream file(unfinished, std::ios::binary);
-    file.write(bytes.data(), std::ssize(bytes));
-    file.close();
-    if (file && sync_path(unfinished) && ::rename(unfinished.c_str(), (place / name).c_str()) == 0 &&
-        sync_path(place))
+    const Result<StoreFolder> root = enter();
+    KEEL_TRY(root);
+    if (mkdirat(root->descriptor(), folder.c_str(), ACCESSPERMS) == 0 ? fsync(root->descriptor()) != 0
+                                                                      : errno != EEXIST)
+      return root->cannot("make", folder);
+    const Descriptor place(openat(root->descriptor(), folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!place) return root->cannot("write to", folder);
+    const std::string unfinished = fmt::format(".{}.{:x}", name, std::random_device()());
+    if (write_durably(*place, unfinished, bytes) &&
+        renameat(*place, unfinished.c_str(), *place, name.c_str()) == 0 && fsync(*place) == 0)
       return {};
-    const auto error = cannot("write to", place);
-    unlink(unfinished.c_str());
+    const auto error = root->cannot("write to", folder);
+    unlinkat(*place, unfinished.c_str(), 0);
     return error;
   }
 
@@ -75,50 +74,58 @@ class FolderStore final : public ObjectStore {
   }
 
   Result<Listing> list(const std::string& folder, const std::string& after, size_t most) override {
-    const fs::path place = root_ / folder;
-    KEEL_TRY(check_root());
-    if (access(place.c_str(), F_OK) != 0 && errno == ENOENT) return Listing{};
-    return names_in(place).map([&](const std::vector<std::string>& names) {
-      Listing listing;
-      auto name = std::ranges::upper_bound(names, after);
-      for (; name != names.end() && listing.entries.size() < most; ++name) {
-        std::error_code gone;
-        const uint64_t size = file_size(place / *name, gone);
-        listing.entries.push_back({*name, gone ? 0 : size});
-      }
-      listing.more = name != names.end();
-      return listing;
-    });
+    const Result<StoreFolder> root = enter();
+    KEEL_TRY(root);
+    const Result<std::vector<std::string>> names = root->names_in(folder);
+    if (!names && names.error().code == Errc::not_found) return Listing{};
+    KEEL_TRY(names);
+    Listing listing;
+    auto name = std::ranges::upper_bound(*names, after);
+    for (; name != names->end() && listing.entries.size() < most; ++name) {
+      struct stat status {};
+      const bool gone = fstatat(root->descriptor(), (fs::path(folder) / *name).c_str(), &status, 0) != 0;
+      listing.entries.push_back({*name, gone ? 0 : static_cast<uint64_t>(status.st_size)});
+    }
+    listing.more = name != names->end();
+    return listing;
   }
 
   Result<bool> has(const std::string& folder, const std::set<std::string>& names) override {
-    KEEL_TRY(check_root());
+    const Result<StoreFolder> root = enter();
+    KEEL_TRY(root);
     for (const std::string& name : names) {
-      const fs::path path = root_ / folder / name;
-      if (access(path.c_str(), F_OK) == 0) continue;
-      return errno == ENOENT ? Result<bool>(false) : cannot("read", path);
+      const std::string path = fs::path(folder) / name;
+      if (faccessat(root->descriptor(), path.c_str(), F_OK, 0) == 0) continue;
+      return errno == ENOENT ? Result<bool>(false) : root->cannot("read", path);
     }
     return true;
   }
 
   Result<std::vector<std::string>> folders(const std::string& prefix) override {
-    return names_in(root_).map([&](std::vector<std::string> names) {
+    const Result<StoreFolder> root = enter();
+    KEEL_TRY(root);
+    return root->names_in(".").map([&](std::vector<std::string> names) {
       std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
       return names;
     });
   }
 
  private:
-  Result<> check_root() { return guard_.check(root_); }
+  // A bare folder must neither take objects nor pass for a store that has lost them.
+  Result<StoreFolder> enter() const {
+    Result<StoreFolder> root = StoreFolder::open(root_);
+    KEEL_TRY(root);
+    KEEL_TRY(root->check());
+    return root;
+  }
 
   const fs::path root_;
-  MountGuard guard_;
 };
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> open_folder(fs::path root, MountNote note) {
-  return std::make_shared<FolderStore>(std::move(root), std::move(note));
+std::shared_ptr<ObjectStore> open_folder(fs::path root) {
+  return std::make_shared<FolderStore>(std::move(root));
 }
 
 }  // namespace keel::backup

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "backup/location.h"
-#include "backup/mount_guard.h"
 
 namespace keel::backup {
 
@@ -46,12 +45,11 @@ class ObjectStore {
 };
 
 // Neither touches the store. A bucket repeats a request up to `repeats` times after errors that may pass.
-std::shared_ptr<ObjectStore> open_folder(std::filesystem::path root, MountNote note);
+std::shared_ptr<ObjectStore> open_folder(std::filesystem::path root);
 Result<std::shared_ptr<ObjectStore>> open_bucket(const Location& location, int repeats);
 
-inline Result<std::shared_ptr<ObjectStore>> open_store(const Location& location, int repeats = 0,
-                                                       MountNote note = {}) {
-  return location.is_url() ? open_bucket(location, repeats) : open_folder(location.store, std::move(note));
+inline Result<std::shared_ptr<ObjectStore>> open_store(const Location& location, int repeats = 0) {
+  return location.is_url() ? open_bucket(location, repeats) : open_folder(location.store);
 }
 
 }  // namespace keel::backup

@@ -236,6 +236,10 @@ Finding check_backups(const BackupConfig& config) {
   const backup::Location& location = config.location;
   Result<backup::Listing> listed =
       open_store(location).and_then([](const auto& store) { return store->list("doctor", "", 1); });
+  // Before the hosts' first start, the right folder is no store either.
+  if (!listed && !location.is_url() && listed.error().code == Errc::unavailable)
+    return judge(false, Verdict::warning, listed.error().message,
+                 "Mount its share. The hosts make a new folder their store once all have found it");
   if (listed && !location.is_url() && access(location.store.c_str(), W_OK | X_OK) != 0)
     listed = fail(Errc::io, "cannot write to {}: {}", location.store, std::strerror(errno));
   return judge(listed.has_value(), Verdict::failed, listed ? "the store answers" : listed.error().message,

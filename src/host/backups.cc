@@ -6,10 +6,10 @@
 #include "backup/hostname_copies.h"
 #include "backup/overseer.h"
 #include "backup/sender.h"
+#include "backup/store_folder.h"
 #include "config/files.h"
 #include "gateway/hostnames.h"
 #include "host/background_pool.h"
-#include "host/backup_share.h"
 #include "net/io_thread.h"
 #include "os/descriptor.h"
 #include "protocol/wire/reasons.h"
@@ -22,7 +22,7 @@ constexpr size_t kSendingThreads = 8;
 constexpr const char* kDeletionsName = "backup-deletions";
 constexpr const char* kLabelsName = "backup-labels";
 constexpr const char* kLagsName = "backup-lags";
-constexpr const char* kMountName = "backup-mount";
+constexpr const char* kStoreName = "backup-store";
 constexpr size_t kLargestFile = 64 * MiB;
 constexpr Duration kConfirmBucketEvery = 60s;  // Each request costs money, and a bucket is not unmounted.
 constexpr int kWishBits = 20;                  // A wish's number has its holder's generation above these.
@@ -108,31 +108,31 @@ struct Backups::Clerk {
     }
     sender.see(look);
     overseer.see(look);
-    has_vms = !look.sources.empty();
-    if (has_vms && !hindrance) visit_folder();
     deletions.step();
   }
 
-  // Even a host that has nothing to send must see the share mounted, so as to miss it later.
-  void visit_folder() {
-    if (services.config.backup->location.is_url() || std::exchange(visiting, true)) return;
-    pool.run(
-        [this, store = world.store, folder = services.config.backup->location.store, used = folder_used] {
-          return std::bind_front(&Clerk::judge_folder, this, BackupShare::look(*store, folder, used));
-        });
+  // Until it has found a store there. From then on the senders meet the folder's errors for themselves.
+  void visit_folder(std::vector<HostId> hosts) {
+    if (hindrance == "" || std::exchange(visiting, true)) return;
+    pool.run([this, hosts = std::move(hosts)] {
+      return [this, found = find_store(hosts)] {
+        visiting = false;
+        hindrance = found ? "" : found.error().message;
+        if (found) services.on_core([&owner = owner] { owner.store_found_ = true; });
+      };
+    });
   }
 
-  void judge_folder(const Result<BackupShare::Sight>& sight) {
-    const auto take = [this](const Result<std::string>& verdict) {
-      visiting = false;
-      hindrance = verdict ? std::optional(*verdict) : std::nullopt;
-    };
-    // The senders meet the errors of a folder that has been in use for themselves.
-    if (!sight) return take(folder_used ? "" : sight.error().message);
-    folder_used = sight->used;
-    services.on_core([this, sight = *sight, take, has_vms = has_vms] {
-      share.judge(sight, has_vms,
-                  [this, take](const Result<std::string>& verdict) { run(std::bind_front(take, verdict)); });
+  // For any thread. A host never greets in a folder where it has once seen a store: hosts that share a
+  // machine would also share its bare folder.
+  Result<> find_store(const std::vector<HostId>& hosts) const {
+    const std::string& path = services.config.backup->location.store;
+    const bool seen = saved(kStoreName) == path;
+    return backup::StoreFolder::open(path).and_then([&](const backup::StoreFolder& folder) {
+      const Result<> greeted = seen || folder.check() ? Result<>() : folder.greet(world.self, hosts);
+      return greeted.and_then([&] { return folder.check(); }).map([&] {
+        if (!seen) save_durably(services.config.log_dir / kStoreName, path);
+      });
     });
   }
 
@@ -150,7 +150,6 @@ struct Backups::Clerk {
   }
 
   void hold_round(const std::vector<VmStatus>& held) {
-    visit_folder();
     backup::Overseer::Round round = overseer.oversee(held);
     std::map<HostId, BackupReports> reports = reports_to_holders();
     for (auto& [host, message] : round.orders) hostnames.add_to(message, host);
@@ -176,25 +175,16 @@ struct Backups::Clerk {
   backup::Overseer overseer;
   backup::Deletions deletions;
   backup::HostnameCopies hostnames;
-  BackupShare share{services};  // The core's.
   bool visiting = false;
-  bool has_vms = false;
-  bool folder_used = false;
   // Why this host may not send, or empty. Nothing until that is known.
   std::optional<std::string> hindrance =
       services.config.backup->location.is_url() ? std::optional<std::string>("") : std::nullopt;
 };
 
-Result<std::shared_ptr<backup::ObjectStore>> Backups::open_store(const HostConfig& config) {
-  const std::filesystem::path file = config.log_dir / kMountName;
-  return backup::open_store(
-      config.backup->location, 0,
-      {file, read_file(file, kLargestFile).value_or(""), std::bind_front(save_durably, file)});
-}
-
 Backups::Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store)
     : services_(services),
       ticker_(services.core),
+      store_found_(services.config.backup->location.is_url()),
       labels_(read_file(services.config.log_dir / kLabelsName, kLargestFile).value_or("")),
       clerk_(std::make_unique<Clerk>(*this, std::move(store))) {
   ticker_.after({}, [this] { tick(); });
@@ -210,6 +200,8 @@ void Backups::applying(VmId vm, Position previous, const Checkpoint& checkpoint)
 
 void Backups::tick() {
   ticker_.after(backup::Overseer::kRound / kLooksInRound, [this] { tick(); });
+  if (!store_found_)
+    clerk_->run(std::bind_front(&Clerk::visit_folder, clerk_.get(), services_.addresses.hosts()));
   if (ticks_++ % kLooksInRound != 0) return look();
   // A host with a gateway does this anyway.
   if (!services_.config.gateway_address) services_.hostnames.refresh([](const Result<>&) {});
@@ -335,7 +327,7 @@ void Backups::mark_deleted(const VmRecord& record, VmId vm, const Watched& watch
                                      .generation = generation,
                                      .begun = clerk.sender.has_begun(vm),
                                      .checkpoint = checkpoint});
-    // The originals whose name it had end with it. Their own cluster may be gone, and so never say so.
+    // The originals that it replaced end with it. Their own cluster may be gone, and so never say so.
     for (const VmId original : originals)
       clerk.deletions.add({name, original}, {.time_ms = time_ms, .generation = generation, .replaced = true});
   });

@@ -11,8 +11,6 @@ namespace keel::host {
 // For the core thread.
 class Backups {
  public:
-  static Result<std::shared_ptr<backup::ObjectStore>> open_store(const HostConfig& config);
-
   Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store);
   ~Backups();
 
@@ -53,6 +51,7 @@ class Backups {
 
   const Services& services_;
   Timer ticker_;
+  bool store_found_;
   uint64_t ticks_ = 0;
   std::map<VmId, Watched> watched_;
   LabelKeeper labels_;

@@ -375,7 +375,7 @@ class Daemon : Observer {
                                lasting_.outlet_trust,
                                lasting_.https});
     if (config_.backup) {
-      const auto store = Backups::open_store(config_);
+      const auto store = backup::open_store(config_.backup->location);
       if (!store) return pass_on(store);
       services_->backups = &backups_.emplace(*services_, *store);
     }

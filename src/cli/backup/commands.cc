@@ -1,10 +1,11 @@
-// keel backup keygen|export|base
+// keel backup keygen|init|export|base
 #include "cli/backup/commands.h"
 
 #include <sys/stat.h>
 
 #include <cstring>
 
+#include "backup/store_folder.h"
 #include "cli/backup/archive.h"
 #include "cli/text.h"
 #include "cli/wait.h"
@@ -25,6 +26,13 @@ Result<> make_key(const Cli& cli, const std::string& file) {
   const std::string half = key.public_key().text();
   cli.print({{"public_key", half}}, half + '\n');
   return {};
+}
+
+Result<> make_store(const Cli& cli, const std::string& folder) {
+  if (backup::Location{folder}.is_url()) return fail(Errc::invalid, "a bucket needs no marker");
+  return backup::StoreFolder::open(folder).and_then(&backup::StoreFolder::mark).map([&] {
+    cli.print({{"store", folder}}, fmt::format("{} is a store\n", printable(folder)));
+  });
 }
 
 Result<> export_backup(const Cli& cli, const ArchiveOptions& options, const std::string& folder) {
@@ -122,6 +130,10 @@ void add_backup_commands(Cli& cli) {
   cli.command(group, "keygen", "Make the key that backups are encrypted to, and print its public half",
               [&cli, options] { return make_key(cli, options->path); })
       ->add_option("FILE", options->path, "A new file, to keep away from the hosts")
+      ->required();
+  cli.command(group, "init", "Mark a folder as a store, without waiting for every host to find it",
+              [&cli, options] { return make_store(cli, options->path); })
+      ->add_option("FOLDER", options->path, "It must exist, with its share mounted")
       ->required();
   add_backup_list_command(cli, group);
   add_backup_restore_command(cli, group);
