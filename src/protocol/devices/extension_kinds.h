@@ -70,6 +70,12 @@ enum Kind : uint32_t {
   // The console.
   kConsolePages = 370,  // An older holder must not meet it.
   kConsoleNotes = 371,
+
+  // The network.
+  kConnection = 700,  // One for each, by its ends.
+  kConnectionsOwner = 701,
+  kTraffic = 702,
+  kToldAddresses = 703,  // One for each name.
 };
 
 }  // namespace keel::extension

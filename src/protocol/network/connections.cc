@@ -1,0 +1,85 @@
+#include "protocol/network/connections.h"
+
+#include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/notes.h"
+
+namespace keel {
+
+KEEL_FIELDS(network::Ends, (1, peer), (2, peer_port), (3, port));
+KEEL_FIELDS(network::TunnelId, (1, session), (2, holder));
+KEEL_FIELDS(network::Permit, (1, dialled), (2, name), (3, tunnel));
+KEEL_FIELDS(network::Unfinished, (1, ends), (2, name), (3, is_counted), (4, unacknowledged), (5, unread));
+KEEL_FIELDS(network::Traffic, (1, has_exchanged_data), (2, unfinished), (3, unlisted));
+KEEL_FIELDS(network::Connections::Owner, (1, vm), (2, address));
+
+namespace network {
+namespace {
+
+static_assert(sizeof(Ends) == sizeof(uint64_t) && std::has_unique_object_representations_v<Ends>);
+
+std::string key_of(const Ends& ends) { return {reinterpret_cast<const char*>(&ends), sizeof ends}; }
+
+}  // namespace
+
+Connections::Connections(Journal& journal)
+    : journal_(journal), traffic_(read_note<Traffic>(journal.state(), extension::kTraffic)) {
+  for (const std::string& key : note_keys(journal.state(), extension::kConnection)) {
+    if (key.size() != sizeof(Ends)) continue;
+    Ends ends;
+    key.copy(reinterpret_cast<char*>(&ends), sizeof ends);
+    table_[ends].permit = read_note<Permit>(journal.state(), extension::kConnection, key);
+  }
+}
+
+std::vector<Ends> Connections::all() const {
+  std::vector<Ends> all;
+  all.reserve(table_.size());
+  for (const auto& [ends, connection] : table_) all.push_back(ends);
+  return all;
+}
+
+Connection* Connections::find(const Ends& ends) {
+  const auto found = table_.find(ends);
+  return found == table_.end() ? nullptr : &found->second;
+}
+
+Connection& Connections::open(const Ends& ends, Permit permit) {
+  KEEL_ASSERT(table_.size() < kMost || table_.contains(ends));
+  journal_.record(as_note(extension::kConnection, key_of(ends), permit));
+  return table_[ends] = {std::move(permit)};
+}
+
+void Connections::close(const Ends& ends) {
+  if (table_.erase(ends) > 0) journal_.record(device::Extension{extension::kConnection, key_of(ends), ""});
+}
+
+Connections::Owner Connections::owner() const {
+  return read_note<Owner>(journal_.state(), extension::kConnectionsOwner);
+}
+
+void Connections::set_owner(const Owner& owner) {
+  KEEL_ASSERT(table_.empty());
+  journal_.record(as_note(extension::kConnectionsOwner, "", owner));
+}
+
+void Connections::note_data() {
+  if (!std::exchange(traffic_.has_exchanged_data, true))
+    journal_.record(as_note(extension::kTraffic, "", traffic_));
+}
+
+void Connections::note_unfinished(const std::vector<Unfinished>& more) {
+  if (more.empty()) return;
+  for (const Unfinished& each : more)
+    traffic_.unfinished.size() < Traffic::kMostListed ? traffic_.unfinished.push_back(each)
+                                                      : void(++traffic_.unlisted);
+  journal_.record(as_note(extension::kTraffic, "", traffic_));
+}
+
+void Connections::clear_traffic() {
+  if (!traffic_.has_exchanged_data && traffic_.unfinished.empty()) return;
+  traffic_ = {};
+  journal_.record(device::Extension{extension::kTraffic, "", ""});
+}
+
+}  // namespace network
+}  // namespace keel

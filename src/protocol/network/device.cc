@@ -1,0 +1,183 @@
+// The device's rules and tunnels, and output commit.
+#include "protocol/network/device.h"
+
+namespace keel::network {
+
+Device::Device(Journal& journal, Holder holder, Filter filter, Hooks hooks)
+    : holder_(std::move(holder)),
+      hooks_(std::move(hooks)),
+      filter_(std::move(filter)),
+      names_(journal, filter_, hooks_.look_up),
+      connections_(journal) {
+  enforce_filter();
+}
+
+void Device::set_filter(Filter filter) {
+  const Rules before = std::exchange(filter_, std::move(filter)).rules();
+  enforce_filter();
+  if (filter_.rules().address != before.address) tell_guest_to_resume();
+  if (filter_.rules() != before) announce();
+  finish_step();
+}
+
+void Device::enforce_filter() {
+  names_.drop_unnamed();
+  const Connections::Owner owner{holder_.vm, filter_.rules().guest_address()};
+  if (connections_.owner() != owner) {
+    // Nothing is sent to the peers, since they may still be talking to the original.
+    for (const Ends& ends : connections_.all()) connections_.find(ends)->numbers.reset();
+    end_connections();
+    if (!filter_.rules().empty()) connections_.set_owner(owner);
+  }
+  for (const Ends& ends : connections_.all()) {
+    if (!allows(ends, connections_.find(ends)->permit)) reset(ends);
+  }
+  std::erase_if(invitations_,
+                [this](auto& each) { return !filter_.admits(each.first, each.second.exit.tunnel); });
+  std::erase_if(tunnels_,
+                [this](auto& each) { return !filter_.check_tunnel(each.first.holder, each.second.uses); });
+}
+
+// A connection keeps its address when its name gets another.
+bool Device::allows(const Ends& ends, const Permit& permit) const {
+  if (!permit.dialled) return filter_.admits(ends, permit.tunnel);
+  const ConnectRule* rule = filter_.rule_to_dial(
+      ends, [&](const std::string& name) { return name == permit.name || names_.was_told(name, ends.peer); });
+  if (rule == nullptr) return false;
+  if (!filter_.rules().goes_by_tunnel(*rule)) return !permit.tunnel;
+  return permit.tunnel && filter_.may_answer_for(permit.tunnel.holder, rule->target);
+}
+
+void Device::end_connections() {
+  std::vector<Unfinished> unfinished;
+  for (const Ends& ends : connections_.all()) {
+    unfinished.push_back({ends, connections_.find(ends)->permit.name});
+    reset(ends);
+  }
+  connections_.note_unfinished(unfinished);
+  invitations_.clear();
+  finish_step();
+}
+
+// An end that misses its reset gets another for its next segment, which no longer belongs to a connection.
+void Device::reset(const Ends& ends) {
+  const Connection& connection = *connections_.find(ends);
+  if (connection.numbers) {
+    const auto [next, expected] = *connection.numbers;
+    const tcp::Endpoint guest{filter_.rules().guest_address(), ends.port};
+    const tcp::Endpoint peer{ends.peer, ends.peer_port};
+    hold({connection.permit.tunnel, connection.edge}, {guest, peer, next, expected, tcp::kRst | tcp::kAck});
+    for_guest_.add_copy(tcp::Packet({peer, guest, expected, next, tcp::kRst | tcp::kAck}).bytes());
+  }
+  connections_.close(ends);
+}
+
+void Device::tick() {
+  const Time now = hooks_.now();
+  names_.tick(now);
+  std::erase_if(tunnels_, [&](const auto& each) { return now - each.second.heard_at > kAttachmentLasts; });
+  if (now - announced_at_ >= kAnnounceEvery && !filter_.rules().empty()) announce();
+}
+
+void Device::announce() {
+  announced_at_ = hooks_.now();
+  hooks_.announce({holder_.vm, holder_.generation, starts_, filter_.rules()});
+}
+
+void Device::guest_started() {
+  is_running_ = true;
+  ++starts_;
+  tell_guest_to_resume();
+  deliver();
+  if (!filter_.rules().empty()) announce();
+}
+
+void Device::tell_guest_to_resume() {
+  for_guest_.add_copy(
+      guest_notes::bytes_of(guest_notes::Resumed{.address = filter_.rules().guest_address()}));
+}
+
+void Device::deliver() {
+  Selection batch = std::exchange(for_guest_, {});
+  if (is_running_ && !batch.empty()) hooks_.deliver(std::move(batch).take());
+}
+
+void Device::on(const HostId& edge, const Attachment& attachment) {
+  const TunnelId& id = attachment.tunnel;
+  if (attachment.vm != holder_.vm || !id || !filter_.check_tunnel(id.holder, attachment.uses)) return;
+  const Time now = hooks_.now();
+  const auto known = tunnels_.find(id);
+  if (known != tunnels_.end() && attachment.attempt <= known->second.attempt) {
+    if (attachment.attempt == known->second.attempt) known->second.heard_at = now;
+    return;
+  }
+  if (known == tunnels_.end() && tunnels_.size() >= kMostTunnels) {
+    // That of a command which has ended is the one that has been silent longest.
+    const auto stalest =
+        std::ranges::min_element(tunnels_, {}, [](auto& each) { return each.second.heard_at; });
+    if (now - stalest->second.heard_at < kAnnounceEvery) return;
+    tunnels_.erase(stalest);
+  }
+  const Time attached_at = known == tunnels_.end() ? now : known->second.attached_at;
+  tunnels_[id] = {edge, attachment.attempt, attachment.uses, attached_at, now};
+  // What the guest sent while the tunnel had no host is lost, and it would wait longer and longer to repeat
+  // it.
+  if (resumptions_.take(now)) tell_guest_to_resume();
+  deliver();
+}
+
+Selection* Device::room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes) {
+  bytes += kRecordHead + (uncut_.empty() ? kReleaseCharge : 0);
+  if (held_bytes_ + bytes > kMostHeldBytes) return nullptr;
+  if (tunnel) edge = nullptr;
+  auto parcel = std::ranges::find_if(
+      uncut_, [&](const Parcel& each) { return each.exit.edge == edge && each.exit.tunnel == tunnel; });
+  if (parcel == uncut_.end()) {
+    if (tunnel && !tunnels_.contains(tunnel)) return nullptr;
+    parcel = uncut_.insert(parcel, {{tunnel, edge}});
+  }
+  held_bytes_ += bytes;
+  uncut_bytes_ += bytes;
+  return &parcel->packets;
+}
+
+void Device::hold(const Exit& exit, const tcp::Segment& segment) {
+  const tcp::Packet packet(segment);
+  if (Selection* room = room_for(exit.tunnel, exit.edge, packet.size())) room->add_copy(packet.bytes());
+}
+
+// The device's own resets wait too. They say that the table lacks a connection, which a failover could undo.
+void Device::finish_step() {
+  deliver();
+  if (!awaits_cut_) release();
+}
+
+void Device::release() {
+  awaits_cut_ = false;
+  if (uncut_.empty()) return;
+  std::vector<std::pair<Exit, Bytes>> parcels;
+  for (Parcel& each : std::exchange(uncut_, {}))
+    parcels.emplace_back(each.exit, std::move(each.packets).take());
+  hooks_.after_commit(
+      life_.guard([this, parcels = std::move(parcels), bytes = std::exchange(uncut_bytes_, 0)] {
+        held_bytes_ -= bytes;
+        // Without a lease a later holder may have opened connections that these packets know nothing of.
+        if (!hooks_.is_leased()) return;
+        for (const auto& [exit, packets] : parcels) send(exit, packets);
+      }));
+}
+
+// A reply goes back the way that its connection came, for the sake of firewalls that keep state.
+void Device::send(const Exit& exit, Bytes packets) {
+  const HostId* edge = exit.edge != nullptr && hooks_.is_up(*exit.edge) ? exit.edge : &holder_.host;
+  if (exit.tunnel) {
+    const auto tunnel = tunnels_.find(exit.tunnel);
+    if (tunnel == tunnels_.end()) return;
+    edge = &tunnel->second.edge;
+  }
+  hooks_.send(*edge, {holder_.vm, holder_.generation, exit.tunnel, std::move(packets)});
+}
+
+std::string Device::trouble() const { return dial_trouble_.empty() ? names_.trouble() : dial_trouble_; }
+
+}  // namespace keel::network

@@ -1,0 +1,159 @@
+// A VM's network device, at its primary. It lets through only packets of the connections in its table, and
+// holds all that leaves until its checkpoint has committed. So no peer ever sees a sequence number, or an
+// acknowledgement, that a later holder's guest would not stand by.
+#pragma once
+
+#include <deque>
+
+#include "protocol/network/connections.h"
+#include "protocol/network/guest_notes.h"
+#include "protocol/network/names.h"
+#include "protocol/network/selection.h"
+
+namespace keel::network {
+
+class Device {
+ public:
+  // Without a quorum a guest goes on repeating itself. What is beyond this is dropped, and TCP sends it
+  // again.
+  static constexpr size_t kMostHeldBytes = 16 * MiB;
+  // What each release counts besides its packets, so that there are never more than 2,048 of them.
+  static constexpr size_t kReleaseCharge = 8 * KiB;
+  static constexpr size_t kMostTunnels = 64;
+  static constexpr size_t kMostInvitations = 2 * Rations::kOpeningsAtOnce;
+  static constexpr Duration kAnnounceEvery = 1s;
+  static constexpr Duration kAttachmentLasts = 5 * kAnnounceEvery;
+
+  // None of these may call the device, but for the actions and answers that they are given.
+  struct Hooks {
+    std::function<Time()> now;
+    std::function<void(Bytes batch)> deliver;  // To the guest. It may drop what finds no room.
+    std::function<void(const HostId& edge, Outbound)> send;
+    std::function<void(Announcement)> announce;
+    // Runs the action once all that the log and the journal now have is committed.
+    std::function<void(std::function<void()>)> after_commit;
+    std::function<bool()> is_leased;
+    std::function<bool(const HostId&)> is_up;
+    Names::LookUp look_up;
+  };
+
+  struct Holder {
+    VmId vm;
+    Generation generation;
+    HostId host;
+  };
+
+  // If the journal is another VM's, as after a restore or an import, it ends every connection.
+  Device(Journal& journal, Holder holder, Filter filter, Hooks hooks);
+
+  // Resets the connections that it does not allow.
+  void set_filter(Filter filter);
+  void tick();
+
+  // Before the first of these and after the second, packets for the guest are dropped in silence.
+  void guest_started();
+  void guest_stopped() { is_running_ = false; }
+
+  void on(const HostId& edge, const Attachment& attachment);
+  void on(const HostId& edge, const Inbound& inbound);
+
+  // Takes an epoch's batch, before its checkpoint is cut. Says whether the guest sent data that it may not
+  // have sent before.
+  bool take(const Bytes& batch);
+  // Once that checkpoint has been cut, and no sooner: has its packets sent when it commits.
+  void release();
+
+  // Resets every connection, and counts it as unfinished. This is for a program that has ended, whose kernel
+  // has left those that it could not see to, and for a guest that a forced recovery has set back.
+  void end_connections();
+  size_t open_connections() const { return connections_.size(); }
+  const Traffic& traffic() const { return connections_.traffic(); }  // Since `clear_traffic`.
+  void clear_traffic() { connections_.clear_traffic(); }
+
+  // For operators.
+  size_t held_bytes() const { return held_bytes_; }
+  std::string trouble() const;  // Why the guest's latest dial or look-up failed here, if it did.
+
+ private:
+  // Where packets leave: by a tunnel, or else at an edge, or else at this host.
+  struct Exit {
+    TunnelId tunnel;
+    const HostId* edge = nullptr;
+
+    bool operator==(const Exit&) const = default;
+  };
+
+  struct Parcel {
+    Exit exit;
+    Selection packets;
+  };
+
+  struct Tunnel {
+    HostId edge;
+    uint64_t attempt = 0;
+    TunnelUses uses;
+    Time attached_at;
+    Time heard_at;
+  };
+
+  // A SYN that the guest has been given, and so may answer.
+  struct Invitation {
+    Exit exit;
+    uint64_t serial = 0;
+  };
+
+  // device.cc
+  void enforce_filter();
+  bool allows(const Ends& ends, const Permit& permit) const;
+  void reset(const Ends& ends);
+  void announce();
+  void tell_guest_to_resume();
+  void deliver();
+  void finish_step();
+  Selection* room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes);
+  void hold(const Exit& exit, const tcp::Segment& segment);
+  void send(const Exit& exit, Bytes packets);
+
+  // device_inbound.cc
+  bool lets_in(const Arrival& arrival, const Exit& from, Time now);
+  void invite(const Ends& ends, const Exit& from);
+
+  // device_outbound.cc
+  bool take_segment(const Bytes& batch, std::string_view packet, const tcp::Segment& segment);
+  Connection* dial(const Ends& ends, const tcp::Segment& segment);
+  Connection* answer(const Ends& ends, const tcp::Segment& segment);
+  const TunnelId* tunnel_for(const Target& target) const;
+  void refuse(const tcp::Segment& segment);
+  void take_end(const guest_notes::Ended& note, std::vector<Unfinished>& unfinished);
+  void take_lookup(const guest_notes::Lookup& note, std::string_view message, Time now);
+
+  const Holder holder_;
+  const Hooks hooks_;
+  Filter filter_;
+  Names names_;
+  Connections connections_;
+  std::map<TunnelId, Tunnel> tunnels_;
+  std::set<HostId> edges_;  // Those that packets have come from. None is removed, since others point here.
+  std::map<Ends, Invitation> invitations_;
+  std::deque<std::pair<Ends, uint64_t>> invited_;  // The oldest first, with their serials.
+  uint64_t last_invitation_ = 0;
+
+  Rations inbound_;
+  Rations outbound_;
+  Ration<1000, 2048> resets_;  // To peers that have no connection.
+  Ration<10, kMostTunnels> resumptions_;
+  Ration<1000, 1000> lookups_;
+
+  bool is_running_ = false;
+  bool awaits_cut_ = false;  // Between `take` and `release`.
+  uint64_t starts_ = 0;
+  Time announced_at_ = kLongAgo;
+  Selection for_guest_;
+  std::vector<Parcel> uncut_;  // For the next `release`.
+  size_t uncut_bytes_ = 0;
+  size_t held_bytes_ = 0;  // With those.
+  std::string dial_trouble_;
+  Lifetime life_;
+};
+
+}  // namespace keel::network

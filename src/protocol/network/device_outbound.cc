@@ -1,0 +1,137 @@
+// What the guest sends, none of which is trusted.
+#include "protocol/network/device.h"
+
+namespace keel::network {
+namespace {
+
+bool is_after(uint32_t number, uint32_t other) { return static_cast<int32_t>(number - other) > 0; }
+
+// Says whether the segment has data that the guest may not have sent before.
+bool note_numbers(Connection& connection, const tcp::Segment& segment) {
+  const uint32_t end = segment.sequence + segment.length();
+  const bool is_new = !connection.numbers || is_after(end, connection.numbers->next);
+  if (!segment.has(tcp::kRst))
+    connection.numbers = {is_new || segment.has(tcp::kSyn) ? end : connection.numbers->next,
+                          segment.acknowledgment};
+  return is_new && !segment.payload.empty();
+}
+
+}  // namespace
+
+bool Device::take(const Bytes& batch) {
+  awaits_cut_ = true;
+  const Time now = hooks_.now();
+  bool has_new_data = false;
+  std::vector<Unfinished> unfinished;
+  for (std::string_view rest = batch.view(); const auto record = take_record(rest);) {
+    if (const std::optional<tcp::Segment> segment = read_departure(*record)) {
+      if (outbound_.allow(now, segment->destination.address, segment->opens(), record->size()))
+        has_new_data |= take_segment(batch, *record, *segment);
+    } else if (const auto ended = guest_notes::read<guest_notes::Ended>(*record)) {
+      take_end(*ended, unfinished);
+    } else if (const auto lookup = guest_notes::read<guest_notes::Lookup>(*record)) {
+      take_lookup(*lookup, record->substr(sizeof *lookup), now);
+    }
+  }
+  if (has_new_data) connections_.note_data();
+  connections_.note_unfinished(unfinished);
+  deliver();
+  return has_new_data;
+}
+
+bool Device::take_segment(const Bytes& batch, std::string_view packet, const tcp::Segment& segment) {
+  if (segment.source.address != filter_.rules().guest_address()) {
+    refuse(segment);
+    if (segment.opens()) tell_guest_to_resume();  // It has missed its address.
+    return false;
+  }
+  const Ends ends = ends_of(segment.source, segment.destination);
+  Connection* connection = segment.opens() ? dial(ends, segment) : connections_.find(ends);
+  if (connection == nullptr && !segment.opens()) connection = answer(ends, segment);
+  if (connection == nullptr) return false;
+  if (Selection* room = room_for(connection->permit.tunnel, connection->edge, packet.size()))
+    room->add(batch, packet);
+  return note_numbers(*connection, segment);
+}
+
+// Every SYN is judged, so an entry that a guest never ends is no way around the rules.
+Connection* Device::dial(const Ends& ends, const tcp::Segment& segment) {
+  const auto fails = [&](std::string_view why) {
+    dial_trouble_ = fmt::format("the guest dialled {}, but {}", tcp::to_string(segment.destination), why);
+    refuse(segment);
+    return nullptr;
+  };
+  const ConnectRule* rule =
+      filter_.rule_to_dial(ends, [&](const std::string& name) { return names_.was_told(name, ends.peer); });
+  Connection* known = connections_.find(ends);
+  if (rule == nullptr || (known != nullptr && !known->permit.dialled)) return fails("no rule allows that");
+  if (known == nullptr && connections_.size() >= Connections::kMost)
+    return fails("it has too many connections");
+  if (known != nullptr && (!known->permit.tunnel || tunnels_.contains(known->permit.tunnel))) return known;
+  Permit permit{.dialled = true, .name = rule->target.name};
+  if (filter_.rules().goes_by_tunnel(*rule)) {
+    const TunnelId* tunnel = tunnel_for(rule->target);
+    if (tunnel == nullptr) {
+      // The tunnel may be between two hosts, so the guest is left to try again.
+      dial_trouble_ =
+          fmt::format("the guest dialled {}, but no tunnel is open for it", to_text(rule->target));
+      return nullptr;
+    }
+    permit.tunnel = *tunnel;
+  }
+  dial_trouble_.clear();
+  return &connections_.open(ends, std::move(permit));
+}
+
+// The newest, since a command that has been started again replaces the one before.
+const TunnelId* Device::tunnel_for(const Target& target) const {
+  const std::pair<const TunnelId, Tunnel>* newest = nullptr;
+  for (const auto& each : tunnels_) {
+    const bool is_newer = newest == nullptr || each.second.attached_at > newest->second.attached_at;
+    if (is_newer && std::ranges::count(each.second.uses.targets, target) > 0) newest = &each;
+  }
+  return newest == nullptr ? nullptr : &newest->first;
+}
+
+// For a segment of no connection, which may only answer a peer's SYN.
+Connection* Device::answer(const Ends& ends, const tcp::Segment& segment) {
+  const auto invitation = invitations_.find(ends);
+  const bool accepts = segment.has(tcp::kSyn) && connections_.size() < Connections::kMost;
+  if (invitation == invitations_.end() || !(accepts || segment.has(tcp::kRst))) {
+    refuse(segment);
+    return nullptr;
+  }
+  const Exit exit = invitations_.extract(invitation).mapped().exit;
+  if (!accepts) {
+    hold(exit,
+         {segment.source, segment.destination, segment.sequence, segment.acknowledgment, segment.flags});
+    return nullptr;
+  }
+  Connection& connection = connections_.open(ends, {.tunnel = exit.tunnel});
+  connection.edge = exit.edge;
+  return &connection;
+}
+
+// The program gets an error at once, and not after minutes of silence.
+void Device::refuse(const tcp::Segment& segment) {
+  if (!segment.has(tcp::kRst)) for_guest_.add_copy(tcp::Packet(tcp::reset_for(segment)).bytes());
+}
+
+void Device::take_end(const guest_notes::Ended& note, std::vector<Unfinished>& unfinished) {
+  const Ends ends{note.peer, note.peer_port, note.port};
+  const Connection* connection = connections_.find(ends);
+  if (connection == nullptr) return;
+  if (note.unacknowledged > 0 || note.unread > 0)
+    unfinished.push_back({ends, connection->permit.name, true, note.unacknowledged, note.unread});
+  connections_.close(ends);
+}
+
+void Device::take_lookup(const guest_notes::Lookup& note, std::string_view message, Time now) {
+  if (!lookups_.take(now)) return;
+  names_.ask(message, now, [this, note](const std::string& response) {
+    for_guest_.add_copy(std::string(guest_notes::bytes_of(note)) + response);
+    deliver();
+  });
+}
+
+}  // namespace keel::network

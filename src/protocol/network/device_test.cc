@@ -1,0 +1,455 @@
+#include "protocol/network/device.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/network/test_holder.h"
+#include "protocol/network/test_packets.h"
+
+namespace keel::network::test {
+namespace {
+
+using tcp::kAck;
+using tcp::kRst;
+using tcp::kSyn;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+using Records = std::vector<std::string>;
+
+const HostId kSelf{"self"};
+const HostId kNear{"near"};
+const HostId kFar{"far"};
+constexpr tcp::Endpoint kListener{kGuest, 9878};
+constexpr tcp::Endpoint kDialler{kGuest, 40000};
+const tcp::Endpoint kClient = at("10.9.0.1", 50000);
+const tcp::Endpoint kBank = at("10.8.0.1", 443);
+const tcp::Endpoint kQueue{stand_in_for("queue.example"), 5672};
+const TunnelId kTunnel{7, "operator:ann"};
+const TunnelUses kUses{{9878}, {parse_target("queue.example:5672").value()}};
+
+std::string ended(tcp::Endpoint guest, tcp::Endpoint peer, uint32_t unacknowledged = 0, uint32_t unread = 0) {
+  return std::string(guest_notes::bytes_of(guest_notes::Ended{.port = guest.port,
+                                                              .peer = peer.address,
+                                                              .peer_port = peer.port,
+                                                              .unacknowledged = unacknowledged,
+                                                              .unread = unread}));
+}
+
+std::string resumed(Ipv4 address = kGuest) {
+  return std::string(guest_notes::bytes_of(guest_notes::Resumed{.address = address}));
+}
+
+std::string reset_for(const std::string& packet) {
+  return tcp::Packet(tcp::reset_for(segment_of(packet))).bytes();
+}
+
+class NetworkDevice : public testing::Test {
+ protected:
+  NetworkDevice() { start({}); }
+
+  void start(Journal journal) {
+    const Device::Hooks hooks{
+        .now = [this] { return now_; },
+        .deliver =
+            [this](const Bytes& all) { std::ranges::move(records(all), std::back_inserter(delivered_)); },
+        .send =
+            [this](const HostId& edge, const Outbound& out) {
+              EXPECT_EQ(out.vm, vm_);
+              EXPECT_EQ(out.generation, generation_);
+              const std::string exit =
+                  edge.value + (out.tunnel ? fmt::format("/{}", out.tunnel.session) : "");
+              for (const std::string& each : records(out.packets)) sent_.emplace_back(exit, each);
+              last_sent_ = out.packets;
+            },
+        .announce = [this](Announcement each) { announced_.push_back(std::move(each)); },
+        .is_leased = [this] { return is_leased_; },
+        .is_up = [this](const HostId& host) { return host != down_; },
+        .look_up = [this](const std::string&, const auto& done) { done(std::vector{bank_address_}); }};
+    ++generation_.value;
+    holder_.emplace(std::move(journal), Device::Holder{vm_, generation_, kSelf}, Filter(rules_, 0, {}),
+                    hooks);
+    device().guest_started();
+    EXPECT_THAT(delivered(), ElementsAre(resumed(rules_.guest_address())));
+    holder_->commit();
+  }
+  void fail_over() {
+    delivered_.clear();
+    start(holder_->committed_journal());
+  }
+
+  Device& device() { return holder_->device(); }
+  Records delivered() { return std::exchange(delivered_, {}); }
+  std::vector<std::pair<std::string, std::string>> sent() { return std::exchange(sent_, {}); }
+  // These two give what reaches the guest, and what leaves.
+  Records receive(const Records& packets, const HostId& edge = kNear, const TunnelId& tunnel = {}) {
+    delivered_.clear();
+    device().on(edge, Inbound{vm_, tunnel, batch(packets)});
+    return delivered();
+  }
+  std::vector<std::pair<std::string, std::string>> emit(const Records& records) {
+    holder_->take_epoch(batch(records));
+    holder_->commit();
+    return sent();
+  }
+  void accept_client() {
+    ASSERT_THAT(receive({packet(kClient, kListener, kSyn)}), SizeIs(1));
+    ASSERT_THAT(emit({packet(kListener, kClient, kSynAck, "", 999)}), SizeIs(1));
+  }
+  void dial(tcp::Endpoint peer) { ASSERT_THAT(emit({packet(kDialler, peer, kSyn, "", 999)}), SizeIs(1)); }
+  void attach(const TunnelId& tunnel, const HostId& edge, uint64_t attempt = 1) {
+    device().on(edge, Attachment{vm_, tunnel, attempt, kUses});
+  }
+  void look_up_bank() {
+    const std::string note(guest_notes::bytes_of(guest_notes::Lookup{.port = 5353}));
+    emit({note + dns_query("bank.example")});
+    ASSERT_THAT(delivered(), ElementsAre(testing::StartsWith(note + "\x12\x34")));
+  }
+  void expect_refused(const std::string& from_guest) {
+    delivered_.clear();
+    EXPECT_THAT(emit({from_guest}), IsEmpty());
+    EXPECT_THAT(delivered(), testing::Contains(reset_for(from_guest)));
+  }
+
+  Rules rules_ = rules({"9878:from=10.9.0.0/24"},
+                       {"10.8.0.1:443", "bank.example:9443", "queue.example:5672:via=tunnel"});
+  VmId vm_{1};
+  Generation generation_;
+  Time now_{};
+  bool is_leased_ = true;
+  HostId down_;
+  Ipv4 bank_address_ = ip("10.7.0.1");
+  Records delivered_;
+  std::vector<std::pair<std::string, std::string>> sent_;
+  Bytes last_sent_;
+  std::vector<Announcement> announced_;
+  std::optional<TestHolder> holder_;
+};
+
+TEST_F(NetworkDevice, NothingLeavesBeforeItsCheckpointCommits) {
+  accept_client();
+  holder_->take_epoch(batch({packet(kListener, kClient, kAck, "one")}));
+  holder_->take_epoch(batch({packet(kListener, kClient, kAck, "two")}));
+  EXPECT_THAT(sent(), IsEmpty());
+  holder_->commit();
+  EXPECT_THAT(sent(),
+              ElementsAre(Pair("near", testing::EndsWith("one")), Pair("near", testing::EndsWith("two"))));
+  EXPECT_EQ(device().held_bytes(), 0);
+}
+
+TEST_F(NetworkDevice, NothingReleasesAnEpochsPacketsBeforeItIsCut) {
+  accept_client();
+  device().take(batch({packet(kListener, kClient, kAck)}));
+  ASSERT_FALSE(holder_->journal().changed());
+  receive({packet(kClient, kListener, kAck)});
+  device().set_filter(Filter(rules_, 0, {}));
+  EXPECT_THAT(sent(), IsEmpty());
+  holder_->cut();
+  device().release();
+  holder_->commit();
+  EXPECT_THAT(sent(), SizeIs(1));
+}
+
+TEST_F(NetworkDevice, NothingLeavesWithoutALease) {
+  accept_client();
+  holder_->take_epoch(batch({packet(kListener, kClient, kAck, "late")}));
+  is_leased_ = false;
+  holder_->commit();
+  receive({packet(at("10.9.0.2", 1), kListener, kAck)});
+  EXPECT_THAT(sent(), IsEmpty());
+  EXPECT_EQ(device().held_bytes(), 0);
+}
+
+TEST_F(NetworkDevice, HeldPacketsAreBoundedInBytesAndInReleases) {
+  accept_client();
+  const Bytes bulk = batch(Records(16, packet(kListener, kClient, kAck, std::string(60'000, 'x'))));
+  for (int epoch = 0; epoch < 40; ++epoch) holder_->take_epoch(bulk);
+  EXPECT_LE(device().held_bytes(), Device::kMostHeldBytes);
+  holder_->commit();
+  EXPECT_NEAR(sent().size(), Device::kMostHeldBytes / 60'000, 4);
+  for (int epoch = 0; epoch < 5000; ++epoch) holder_->take_epoch(batch({packet(kListener, kClient, kAck)}));
+  EXPECT_LE(holder_->held_actions(), 2048);
+  holder_->commit();
+  holder_->take_epoch(bulk);
+  holder_->commit();
+  EXPECT_EQ(last_sent_.data(), bulk.data()) << "a batch that passes whole is not copied";
+}
+
+TEST_F(NetworkDevice, ConnectionsOutliveAFailoverThoughTheirNameHasMoved) {
+  accept_client();
+  look_up_bank();
+  const tcp::Endpoint bank{bank_address_, 9443};
+  dial(bank);
+  for (size_t count = 0; count < Names::kMostKept; ++count) {
+    ++bank_address_;
+    look_up_bank();
+  }
+  expect_refused(packet({kGuest, 40001}, bank, kSyn));
+  fail_over();
+  EXPECT_THAT(emit({packet(kListener, kClient, kAck, "a"), packet(kDialler, bank, kAck, "b")}),
+              ElementsAre(Pair("self", testing::EndsWith("a")), Pair("self", testing::EndsWith("b"))));
+  EXPECT_THAT(receive({packet(kClient, kListener, kAck, "c"), packet(bank, kDialler, kAck, "d")}), SizeIs(2));
+  EXPECT_THAT(emit({packet({kGuest, 40001}, {bank_address_, 9443}, kSyn)}), SizeIs(1));
+}
+
+TEST_F(NetworkDevice, AGuestReachesOnlyWhatItWasGiven) {
+  accept_client();
+  expect_refused(packet(kDialler, at("10.8.0.2", 443), kSyn));
+  EXPECT_EQ(device().trouble(), "the guest dialled 10.8.0.2:443, but no rule allows that");
+  expect_refused(packet(kDialler, {bank_address_, 9443}, kSyn));  // It has not been told that address.
+  expect_refused(packet(kDialler, kBank, kAck, "with no SYN"));
+  expect_refused(packet({kGuest + 1, 40000}, kBank, kSyn));
+  expect_refused(packet({kGuest + 1, 9878}, kClient, kAck, "in another's name"));
+  expect_refused(packet(kListener, kClient, kSyn));
+  // These peers may dial the guest, but have not.
+  expect_refused(packet(kListener, at("10.9.0.2", 50000), kSynAck));
+  expect_refused(packet(kListener, at("10.9.0.1", 22), kAck, "uninvited"));
+  EXPECT_THAT(emit({packet(kListener, at("10.9.0.2", 50000), kRst), "junk", "", std::string(40, '\x45')}),
+              IsEmpty());
+  EXPECT_EQ(device().open_connections(), 1);
+}
+
+TEST_F(NetworkDevice, OnlyAllowedSynsAndKnownConnectionsReachTheGuest) {
+  dial(kBank);
+  const std::string allowed = packet(kBank, kDialler, kSynAck);
+  const std::string too_large =
+      tcp::build({ip("10.1.0.1"), tcp::Unreachable::kTooLarge, 1400, kDialler, kBank});
+  EXPECT_THAT(
+      receive({packet(at("10.9.1.1", 1), kListener, kSyn), allowed, packet(kClient, {kGuest, 22}, kSyn),
+               packet(kBank, kDialler, kSyn), packet(kBank, {kGuest + 1, 40000}, kAck), resumed(), too_large,
+               tcp::build({ip("10.1.0.1"), tcp::Unreachable::kHost, 0, kListener, kClient})}),
+      ElementsAre(allowed, too_large));
+  device().on(kNear, Inbound{VmId{2}, {}, batch({allowed})});
+  EXPECT_THAT(delivered(), IsEmpty());
+  EXPECT_THAT(sent(), IsEmpty());
+}
+
+TEST_F(NetworkDevice, AClosedPortIsRefusedOnceAndWritesNothing) {
+  const std::string syn = packet(kClient, kListener, kSyn);
+  receive({syn});
+  device().take(batch({reset_for(syn), reset_for(syn)}));
+  EXPECT_FALSE(holder_->journal().changed());
+  EXPECT_THAT(emit({}), ElementsAre(Pair("near", reset_for(syn))));
+}
+
+TEST_F(NetworkDevice, APeerIsResetOnlyOnceItsConnectionsEndHasCommitted) {
+  accept_client();
+  holder_->take_epoch(batch({ended(kListener, kClient)}));
+  const std::string late = packet(kClient, kListener, kAck, "late");
+  EXPECT_THAT(receive({late, packet(kClient, kListener, kRst), packet(at("10.9.1.1", 1), kListener, kAck),
+                       packet(at("10.6.0.1", 9443), kDialler, kAck)}),
+              IsEmpty());
+  EXPECT_THAT(sent(), IsEmpty());
+  holder_->commit();
+  EXPECT_THAT(sent(), ElementsAre(Pair("near", reset_for(late))));
+}
+
+TEST_F(NetworkDevice, EndsMayBeUsedAgainWithinOneEpoch) {
+  accept_client();
+  ASSERT_THAT(receive({packet(kClient, kListener, kSyn, "", 90'000)}), SizeIs(1));
+  EXPECT_THAT(emit({ended(kListener, kClient), packet(kListener, kClient, kSynAck)}), SizeIs(1));
+  EXPECT_EQ(device().open_connections(), 1);
+}
+
+TEST_F(NetworkDevice, AStoppedGuestsPeersHearNothing) {
+  accept_client();
+  device().guest_stopped();
+  EXPECT_THAT(receive({packet(kClient, kListener, kAck, "data"), packet(at("10.9.0.2", 1), kListener, kSyn)}),
+              IsEmpty());
+  holder_->commit();
+  EXPECT_THAT(sent(), IsEmpty());
+  EXPECT_FALSE(device().traffic().has_exchanged_data);
+  device().guest_started();
+  EXPECT_EQ(announced_.back().starts, 2);
+}
+
+TEST_F(NetworkDevice, RepliesLeaveWhereTheirConnectionCameInWhileThatHostIsUp) {
+  accept_client();
+  dial(kBank);
+  const Records replies{packet(kListener, kClient, kAck), packet(kDialler, kBank, kAck)};
+  EXPECT_THAT(emit(replies), ElementsAre(Pair("near", replies[0]), Pair("self", replies[1])));
+  receive({packet(kClient, kListener, kAck)}, kFar);
+  EXPECT_THAT(emit({replies[0]}), ElementsAre(Pair("far", replies[0])));
+  down_ = kFar;
+  EXPECT_THAT(emit({replies[0]}), ElementsAre(Pair("self", replies[0])));
+}
+
+TEST_F(NetworkDevice, ACopyCannotGoOnWithItsOriginalsConnections) {
+  accept_client();
+  dial(kBank);
+  vm_ = VmId{2};
+  fail_over();
+  EXPECT_THAT(sent(), IsEmpty());
+  expect_refused(packet(kDialler, kBank, kAck, "pay"));
+  EXPECT_THAT(receive({packet(kClient, kListener, kAck, "more")}), IsEmpty());
+  EXPECT_THAT(device().traffic().unfinished, SizeIs(2));
+}
+
+TEST_F(NetworkDevice, ARuleThatGoesResetsItsConnectionsAtBothEnds) {
+  accept_client();
+  dial(kBank);
+  emit({packet(kListener, kClient, kAck, "12345", 1000, 2000),
+        packet(kListener, kClient, kAck, "1", 1000, 2007)});
+  receive({packet(at("10.9.0.2", 1), kListener, kSyn)});
+  rules_.listen.clear();
+  device().set_filter(Filter(rules_, 0, {}));
+  EXPECT_THAT(delivered(), ElementsAre(packet(kClient, kListener, kRst | kAck, "", 2007, 1005)));
+  EXPECT_THAT(sent(), IsEmpty());
+  EXPECT_THAT(emit({}), ElementsAre(Pair("near", packet(kListener, kClient, kRst | kAck, "", 1005, 2007))));
+  EXPECT_EQ(announced_.back().rules, rules_);
+  expect_refused(packet(kListener, at("10.9.0.2", 1), kSynAck));
+  EXPECT_EQ(device().open_connections(), 1);
+
+  device().set_filter(Filter(rules_, 0, {kBank.address}));  // A host has joined at that address.
+  EXPECT_EQ(device().open_connections(), 0);
+}
+
+TEST_F(NetworkDevice, AnyDataCountsAsExchangedUntilThatIsCleared) {
+  accept_client();
+  EXPECT_FALSE(holder_->take_epoch(batch({packet(kListener, kClient, kAck)})));
+  receive({packet(kClient, kListener, kAck)});
+  EXPECT_FALSE(device().traffic().has_exchanged_data);
+
+  const Bytes data = batch({packet(kListener, kClient, kAck, "pay")});
+  EXPECT_TRUE(holder_->take_epoch(data));
+  EXPECT_FALSE(holder_->take_epoch(data)) << "a repeat is not new";
+  holder_->commit();
+  fail_over();
+  EXPECT_TRUE(device().traffic().has_exchanged_data);
+  device().clear_traffic();
+  holder_->commit();
+  fail_over();
+  EXPECT_FALSE(device().traffic().has_exchanged_data);
+  receive({packet(kClient, kListener, kAck, "request")});
+  EXPECT_TRUE(device().traffic().has_exchanged_data);
+  EXPECT_TRUE(holder_->take_epoch(data)) << "a new holder cannot know that it is a repeat";
+}
+
+TEST_F(NetworkDevice, AProgramsEndListsTheConnectionsThatDidNotFinish) {
+  accept_client();
+  look_up_bank();
+  dial(kBank);
+  const tcp::Endpoint bank{bank_address_, 9443};
+  dial(bank);
+  // The kernel drains one, gives one up, and dies before it has seen to the third.
+  device().take(batch(
+      {ended(kListener, kClient), ended(kDialler, kBank, 30, 4), packet(kDialler, bank, kAck, "last")}));
+  device().guest_stopped();
+  device().end_connections();
+  EXPECT_THAT(emit({}), ElementsAre(Pair("self", testing::EndsWith("last")),
+                                    Pair("self", packet(kDialler, bank, kRst | kAck, "", 1004, 2000))));
+  fail_over();
+  EXPECT_EQ(device().open_connections(), 0);
+  EXPECT_THAT(device().traffic().unfinished,
+              ElementsAre(testing::FieldsAre(ends_of(kDialler, kBank), "", true, 30, 4),
+                          testing::FieldsAre(ends_of(kDialler, bank), "bank.example", false, 0, 0)));
+}
+
+TEST_F(NetworkDevice, TheTableAndTheListAreBounded) {
+  for (uint16_t port = 1; port <= Connections::kMost; ++port, now_ += 1ms)
+    holder_->take_epoch(batch({packet({kGuest, port}, kBank, kSyn)}));
+  emit({});
+  expect_refused(packet(kDialler, kBank, kSyn));
+  EXPECT_THAT(device().trouble(), HasSubstr("too many connections"));
+  receive({packet(kClient, kListener, kSyn)});
+  expect_refused(packet(kListener, kClient, kSynAck));
+  device().end_connections();
+  EXPECT_THAT(device().traffic().unfinished, SizeIs(Traffic::kMostListed));
+  EXPECT_EQ(device().traffic().unlisted, Connections::kMost - Traffic::kMostListed);
+  EXPECT_THAT(holder_->journal().state().extensions, SizeIs(2));
+}
+
+TEST_F(NetworkDevice, FloodsAreRationedBothWaysAndWriteNothing) {
+  Records syns;
+  Records strays;
+  Records dials;
+  for (uint16_t port = 1; port <= 20'000; ++port) {
+    syns.push_back(packet({kClient.address, port}, kListener, kSyn));
+    strays.push_back(packet({kClient.address, port}, kListener, kAck));
+    dials.push_back(packet({kGuest, port}, kBank, kSyn));
+  }
+  EXPECT_THAT(receive(syns), SizeIs(Rations::kOpeningsAtOnce / 2));
+  EXPECT_THAT(receive(strays), IsEmpty());
+  EXPECT_THAT(sent(), SizeIs(2048));
+  EXPECT_FALSE(holder_->journal().changed());
+  EXPECT_THAT(emit(dials), SizeIs(Rations::kOpeningsAtOnce / 2));
+
+  // The oldest invitations give way.
+  for (int round = 0; round < 5; ++round, now_ += 3s) receive({syns.begin() + 3000 * round, syns.end()});
+  expect_refused(packet(kListener, {kClient.address, 1}, kSynAck));
+  EXPECT_THAT(emit({packet(kListener, {kClient.address, 12'001}, kSynAck)}), SizeIs(1));
+}
+
+TEST_F(NetworkDevice, ATunnelKeepsItsConnectionsFromHostToHostAndThroughAFailover) {
+  const tcp::Endpoint client{tunnel_source(7), 50000};
+  EXPECT_THAT(receive({packet(client, kListener, kSyn)}, kNear, kTunnel), IsEmpty());
+  attach(kTunnel, kNear);
+  ASSERT_THAT(receive({packet(client, kListener, kSyn)}, kNear, kTunnel), SizeIs(1));
+  const std::string reply = packet(kListener, client, kSynAck);
+  EXPECT_THAT(emit({reply}), ElementsAre(Pair("near/7", reply)));
+
+  attach(kTunnel, kFar, 2);
+  attach(kTunnel, kFar, 2);
+  attach(kTunnel, kNear, 1);
+  EXPECT_THAT(delivered(), ElementsAre(resumed()));
+  EXPECT_THAT(emit({reply}), ElementsAre(Pair("far/7", reply)));
+
+  fail_over();
+  EXPECT_THAT(emit({reply}), IsEmpty());
+  attach(kTunnel, kFar, 2);
+  EXPECT_THAT(delivered(), ElementsAre(resumed()));
+  EXPECT_THAT(emit({reply}), ElementsAre(Pair("far/7", reply)));
+}
+
+TEST_F(NetworkDevice, NobodyElseCanSpeakOnATunnelsConnection) {
+  attach(kTunnel, kNear);
+  dial(kQueue);
+  const std::string answer = packet(kQueue, kDialler, kSynAck);
+  for (const TunnelId& other : {TunnelId{8, "operator:ann"}, TunnelId{7, "operator:bob"}, TunnelId{}}) {
+    attach(other, kNear);
+    EXPECT_THAT(receive({answer}, kNear, other), IsEmpty());
+  }
+  EXPECT_THAT(receive({answer}, kNear, kTunnel), SizeIs(1));
+  dial(kBank);
+  EXPECT_THAT(receive({packet(kBank, kDialler, kSynAck)}, kNear, kTunnel), IsEmpty());
+}
+
+TEST_F(NetworkDevice, ADialWaitsForATunnelAndTakesTheNewest) {
+  const std::string syn = packet(kDialler, kQueue, kSyn);
+  attach({5, "client:stranger"}, kNear);
+  EXPECT_THAT(emit({syn}), IsEmpty());
+  EXPECT_THAT(delivered(), IsEmpty());
+  EXPECT_EQ(device().trouble(), "the guest dialled queue.example:5672, but no tunnel is open for it");
+  attach({9, "operator:ann"}, kFar);
+  now_ += 1s;
+  attach(kTunnel, kNear);
+  EXPECT_THAT(emit({syn}), ElementsAre(Pair("near/7", syn)));
+  EXPECT_EQ(device().trouble(), "");
+
+  // That command has died.
+  now_ += Device::kAttachmentLasts + 1ms;
+  attach({9, "operator:ann"}, kFar);
+  device().tick();
+  EXPECT_THAT(emit({syn}), ElementsAre(Pair("far/9", syn)));
+}
+
+TEST_F(NetworkDevice, AnnouncesItselfAgainAndAgainUnlessItHasNoRules) {
+  ASSERT_THAT(announced_, SizeIs(1));
+  for (int tick = 0; tick < 30; ++tick) {
+    now_ += 100ms;
+    device().tick();
+  }
+  EXPECT_THAT(announced_,
+              testing::AllOf(SizeIs(4), testing::Each(testing::FieldsAre(vm_, generation_, 1, rules_))));
+  announced_.clear();
+  rules_ = {};
+  start({});
+  now_ += 1h;
+  device().tick();
+  EXPECT_THAT(announced_, IsEmpty());
+  EXPECT_TRUE(holder_->journal().state().extensions.empty());
+}
+
+}  // namespace
+}  // namespace keel::network::test

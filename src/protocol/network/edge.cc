@@ -1,0 +1,168 @@
+#include "protocol/network/edge.h"
+
+#include "protocol/network/selection.h"
+
+namespace keel::network {
+namespace {
+
+tl::unexpected<Error> unheard() {
+  return fail(Errc::unavailable, "this host does not hear the VM's primary");
+}
+
+}  // namespace
+
+void Edge::tick() {
+  const Time now = hooks_.now();
+  for (auto next = vms_.begin(); next != vms_.end();) {
+    auto& [id, vm] = *next;
+    const Duration silence = now - vm.announced_at;
+    if (silence > kTunnelsLeaveAfter) close_tunnels(vm, [](const Attachment&) { return unheard(); });
+    if (silence > kForgetAfter) release_address(id, vm);
+    trim(vm);
+    next = silence > kForgetAfter ? vms_.erase(next) : std::next(next);
+  }
+}
+
+void Edge::on(const HostId& primary, const Announcement& announcement) {
+  Vm& vm = vms_[announcement.vm];
+  const auto order =
+      std::tie(announcement.generation, announcement.starts) <=> std::tie(vm.generation, vm.starts);
+  if (std::is_lt(order)) return;
+  vm.primary = primary;
+  vm.generation = announcement.generation;
+  vm.starts = announcement.starts;
+  vm.announced_at = hooks_.now();
+  set_rules(announcement.vm, vm, announcement.rules);
+  for (const auto& [id, tunnel] : vm.tunnels) hooks_.attach(primary, tunnel.attachment);
+  if (std::is_eq(order) || vm.starts == 0) return;
+  // They stay kept, since this primary may fail before it has committed them.
+  for (const Bytes& packets : vm.kept) hooks_.send(primary, {announcement.vm, {}, packets});
+  for (const auto& [id, tunnel] : vm.tunnels) tunnel.mouth->resume();
+}
+
+void Edge::set_rules(VmId id, Vm& vm, const Rules& rules) {
+  if (rules.address != vm.filter.rules().address) {
+    release_address(id, vm);
+    vm.kept.clear();
+    vm.kept_bytes = 0;
+    close_tunnels(vm,
+                  [](const Attachment&) { return fail(Errc::unavailable, "the VM's address has changed"); });
+  }
+  // An address passes to another VM only when the first has given it back, and then that announces it no
+  // more.
+  if (rules.address != 0) addresses_[rules.address] = id;
+  if (rules == vm.filter.rules()) return;
+  vm.filter = Filter(rules, 0, {});  // The primary knows the rest, and looks again.
+  close_tunnels(
+      vm, [&](const Attachment& each) { return vm.filter.check_tunnel(each.tunnel.holder, each.uses); });
+}
+
+void Edge::release_address(VmId id, const Vm& vm) {
+  const auto entry = addresses_.find(vm.filter.rules().address);
+  if (entry != addresses_.end() && entry->second == id) addresses_.erase(entry);
+}
+
+void Edge::on(Outbound outbound) {
+  const auto found = vms_.find(outbound.vm);
+  if (found == vms_.end() || outbound.generation < found->second.generation) return;
+  const Vm& vm = found->second;
+  if (outbound.tunnel) {
+    const auto tunnel = vm.tunnels.find(outbound.tunnel);
+    if (tunnel != vm.tunnels.end()) tunnel->second.mouth->send(std::move(outbound.packets));
+    return;
+  }
+  const auto owner = addresses_.find(vm.filter.rules().address);
+  if (owner != addresses_.end() && owner->second == outbound.vm) hooks_.write(std::move(outbound.packets));
+}
+
+bool Edge::lets_in(Vm& vm, const Arrival& arrival, const TunnelId& tunnel, size_t bytes, Time now) {
+  return vm.filter.may_concern_guest(arrival, tunnel) &&
+         vm.rations.allow(now, arrival.ends.peer, arrival.opens(), bytes);
+}
+
+// Each VM's packets are copied to batches of its own, so that keeping them keeps nothing else.
+void Edge::from_network(const Bytes& packets) {
+  const Time now = hooks_.now();
+  std::map<VmId, std::string> batches;
+  const auto finish = [this](VmId id, std::string& batch) {
+    if (!batch.empty()) forward(id, Bytes(std::string(batch)));
+    batch.clear();
+  };
+  for (std::string_view rest = packets.view(); const auto packet = take_record(rest);) {
+    const std::optional<Arrival> arrival = read_arrival(*packet);
+    const auto owner = arrival ? addresses_.find(arrival->to) : addresses_.end();
+    if (owner == addresses_.end() || !lets_in(vms_.at(owner->second), *arrival, {}, packet->size(), now))
+      continue;
+    std::string& batch = batches[owner->second];
+    add_record(batch, *packet);
+    if (batch.size() >= kLargestBatch) finish(owner->second, batch);
+  }
+  for (auto& [id, batch] : batches) finish(id, batch);
+}
+
+void Edge::forward(VmId id, const Bytes& packets) {
+  Vm& vm = vms_.at(id);
+  vm.kept.push_back(packets);
+  vm.kept_bytes += packets.size() + kBatchCharge;
+  trim(vm);
+  hooks_.send(vm.primary, {id, {}, packets});
+}
+
+// Shares are equal, so that no VM's packets push out another's.
+void Edge::trim(Vm& vm) const {
+  const size_t share = std::min(kMostKeptBytes, kMostKeptInAll / std::max<size_t>(addresses_.size(), 1));
+  for (; vm.kept_bytes > share; vm.kept.pop_front()) vm.kept_bytes -= vm.kept.front().size() + kBatchCharge;
+}
+
+size_t Edge::kept_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, vm] : vms_) bytes += vm.kept_bytes;
+  return bytes;
+}
+
+Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth) {
+  KEEL_ASSERT(attachment.tunnel);
+  const auto found = vms_.find(attachment.vm);
+  if (found == vms_.end() || hooks_.now() - found->second.announced_at > kTunnelsLeaveAfter) return unheard();
+  Vm& vm = found->second;
+  if (const Result<> allowed = vm.filter.check_tunnel(attachment.tunnel.holder, attachment.uses); !allowed)
+    return pass_on(allowed);
+  close_tunnels(vm, [&](const Attachment& each) -> Result<> {
+    if (each.tunnel != attachment.tunnel || each.attempt >= attachment.attempt) return {};
+    return fail(Errc::unavailable, "the tunnel has been dialled again");
+  });
+  if (vm.tunnels.contains(attachment.tunnel))
+    return fail(Errc::unavailable, "the tunnel has been dialled again");
+  if (vm.tunnels.size() >= kMostTunnels)
+    return fail(Errc::busy, "a VM may have {} tunnels at most", kMostTunnels);
+  vm.tunnels[attachment.tunnel] = {attachment, &mouth};
+  hooks_.attach(vm.primary, attachment);
+  return vm.filter.rules().guest_address();
+}
+
+// Nothing is kept, since a tunnel's far end is told when to send again.
+void Edge::from_tunnel(VmId id, const TunnelId& tunnel, const Bytes& packets) {
+  Vm& vm = vms_.at(id);
+  KEEL_ASSERT(vm.tunnels.contains(tunnel));
+  const Time now = hooks_.now();
+  Selection passed;
+  for (std::string_view rest = packets.view(); const auto packet = take_record(rest);) {
+    const std::optional<Arrival> arrival = read_arrival(*packet);
+    if (arrival && lets_in(vm, *arrival, tunnel, packet->size(), now)) passed.add(packets, *packet);
+  }
+  if (!passed.empty()) hooks_.send(vm.primary, {id, tunnel, std::move(passed).take()});
+}
+
+void Edge::close_tunnel(VmId id, const TunnelId& tunnel) {
+  KEEL_ASSERT(vms_.at(id).tunnels.erase(tunnel) == 1);
+}
+
+void Edge::close_tunnels(Vm& vm, const std::function<Result<>(const Attachment&)>& check) {
+  std::erase_if(vm.tunnels, [&](const auto& each) {
+    const Result<> verdict = check(each.second.attachment);
+    if (!verdict) each.second.mouth->close(verdict.error());
+    return !verdict;
+  });
+}
+
+}  // namespace keel::network

@@ -1,0 +1,65 @@
+// What a guest's kernel and its network device tell each other. Notes stand among the packets of a batch, so
+// they keep their order with those, and the runner need not know of them. VMs outlive releases, so none of
+// this may change.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string_view>
+#include <type_traits>
+
+namespace keel::network::guest_notes {
+
+// A note's first byte. That of an IPv4 packet is 0x40 or more.
+enum Kind : uint16_t { kResumed = 1, kEnded = 2, kLookup = 3 };
+
+// To the guest, before anything else on each runner, and whenever packets may have been lost. The kernel
+// sends a segment on each connection, and again all that is unacknowledged.
+struct Resumed {
+  static constexpr Kind kKind = kResumed;
+
+  Kind kind = kKind;
+  uint16_t unused = 0;
+  uint32_t address = 0;  // The guest's own. A copy's differs from that which its memory has.
+};
+
+// From the guest, once for each connection on which it has sent a SYN, after the last segment of that.
+struct Ended {
+  static constexpr Kind kKind = kEnded;
+
+  Kind kind = kKind;
+  uint16_t port = 0;
+  uint32_t peer = 0;
+  uint16_t peer_port = 0;
+  uint16_t unused = 0;
+  // The bytes that went with it, if the program had closed it or ended, and so gets no error.
+  uint32_t unacknowledged = 0;
+  uint32_t unread = 0;
+};
+
+// A DNS message follows: a query from the guest, or the response to it. Either may be lost, as a datagram
+// may.
+struct Lookup {
+  static constexpr Kind kKind = kLookup;
+
+  Kind kind = kKind;
+  uint16_t port = 0;  // Of the socket that asks.
+};
+
+template <class Note>
+std::string_view bytes_of(const Note& note) {
+  static_assert(std::has_unique_object_representations_v<Note>);
+  return {reinterpret_cast<const char*>(&note), sizeof note};
+}
+
+// Nothing if the record is of another kind. Whatever follows the note is left alone.
+template <class Note>
+std::optional<Note> read(std::string_view record) {
+  Note note;
+  if (record.size() < sizeof note) return std::nullopt;
+  std::memcpy(&note, record.data(), sizeof note);
+  return note.kind == Note::kKind ? std::optional(note) : std::nullopt;
+}
+
+}  // namespace keel::network::guest_notes

@@ -1,0 +1,57 @@
+// What a VM's network device, at its primary, exchanges with the edges, which are on every host. Any message
+// may be lost, as a packet may.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "protocol/network/rules.h"
+
+namespace keel::network {
+
+// One run of the command at a tunnel's far end. It stays the same while that goes from host to host.
+struct TunnelId {
+  uint64_t session = 0;  // Random. With 0 this names no tunnel, and stands for the hosts' own network.
+  std::string holder;
+
+  explicit operator bool() const { return session != 0; }
+  auto operator<=>(const TunnelId&) const = default;
+};
+
+// What a tunnel is opened for.
+struct TunnelUses {
+  std::vector<uint16_t> ports;  // Of the guest, which it dials.
+  std::vector<Target> targets;  // For which it answers the guest.
+
+  bool operator==(const TunnelUses&) const = default;
+};
+
+// To every edge, at each change and then again and again: the sender is this VM's primary.
+struct Announcement {
+  VmId vm;
+  Generation generation;
+  uint64_t starts = 0;  // Of the guest in this generation. Packets that came before the latest may be lost.
+  Rules rules;
+};
+
+// To the primary, after each announcement: the tunnel ends at the sender.
+struct Attachment {
+  VmId vm;
+  TunnelId tunnel;
+  uint64_t attempt = 0;  // Rises with each of the tunnel's dials, so a host that it has left cannot claim it.
+  TunnelUses uses;
+};
+
+struct Inbound {
+  VmId vm;
+  TunnelId tunnel;
+  Bytes packets;  // A batch.
+};
+
+struct Outbound {
+  VmId vm;
+  Generation generation;
+  TunnelId tunnel;
+  Bytes packets;
+};
+
+}  // namespace keel::network
