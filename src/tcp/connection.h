@@ -81,8 +81,8 @@ class User {
 // It stays valid, even after a failure, until its user calls `close` or `abort`, or the stack is destroyed.
 class Connection {
  public:
-  // Copies as many of the bytes as there is room and memory for, even during the handshake. If it takes fewer
-  // than all while `can_write()`, try again after `User::changed`.
+  // Copies as many of the bytes as there is room for, even during the handshake. `User::changed` follows when
+  // there is more room. If it takes fewer than `room()`, the heap is full, and nothing tells when that ends.
   virtual size_t write(std::string_view bytes) = 0;
   virtual size_t room() const = 0;
   virtual bool can_write() const = 0;  // It has neither been shut down nor failed.

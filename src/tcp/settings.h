@@ -22,9 +22,10 @@ struct Settings {
   // For all bytes that are unacknowledged, unread or out of order. Beyond it each connection may still hold
   // 4 KiB each way, so that those which are stuck cannot stop the rest.
   size_t budget = 64 * MiB;
-  // At either limit the oldest incoming handshake gives way, unless a connection in TIME_WAIT can.
+  // At the first limit the oldest connection in TIME_WAIT gives way, or else the oldest incoming handshake.
   size_t most_connections = 65'536;
   size_t most_handshakes = 1024;
+  size_t most_time_waits = 4096;
 
   Duration ack_delay = 5ms;  // A lone ACK costs a checkpoint, so it waits this long for a reply to carry it.
   Duration least_timeout = 200ms;

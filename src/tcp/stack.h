@@ -28,9 +28,9 @@ class Listener {
 
   // A SYN has come. It must not throw.
   virtual Answer consider(const Ends& ends) = 0;
-  // Its handshake is complete. Return the connection's user, or else null, after which the stack asks again
-  // at the peer's next segment. std::bad_alloc counts as null. To refuse it after all, abort it and return
-  // null.
+  // The peer has completed a handshake. Return the connection's user, or else null, after which the stack
+  // asks again at the peer's next segment. std::bad_alloc counts as null. To refuse it after all, abort it
+  // and return null.
   virtual User* accept(Connection& connection) = 0;
   // A connection, in either direction, has sent its last packet, and its ends are free. It must not throw.
   virtual void gone(const Ends&) {}

@@ -1,0 +1,260 @@
+// The user's calls, the timers, and what is sent. control_block_input.cc has what arrives.
+#include "tcp/control_block.h"
+
+#include <utility>
+
+#include "base/result.h"
+
+namespace keel::tcp {
+namespace {
+
+constexpr int kSynAckTries = 5;
+// The last states are timed in periods, of which a pause uses up only one. TIME_WAIT has its full four
+// minutes, as a peer that has backed off may repeat its last bytes only once a minute. FIN_WAIT_2 with no
+// user has Linux's one.
+constexpr int kLingerPeriods = 4;
+constexpr Duration kTimeWaitPeriod = 60s;
+constexpr Duration kFinWaitPeriod = 15s;
+constexpr Duration kPathMtuLife = 10min;  // RFC 1191, 6.3.
+
+}  // namespace
+
+ControlBlock::ControlBlock(Commons& commons, BlockList<Stirred>& stirred, const Origin& origin, Time now)
+    : commons_(commons),
+      stirred_(stirred),
+      ends_(origin.ends),
+      began_(now),
+      quiet_since_(now),
+      path_mtu_(commons.settings.mtu),
+      stamps_(origin.stamp_offset),
+      receiver_(commons),
+      sender_(commons, first_position(origin.initial_sequence) + 1) {}
+
+void ControlBlock::give_to(User& user) {
+  user_ = &user;
+  hold_ = Hold::held;
+}
+
+void ControlBlock::answer(const Segment& syn, Time now) {
+  incoming_ = true;
+  take_syn(syn, now);
+  enter(State::syn_received);
+}
+
+void ControlBlock::stir() {
+  if (!Hook<Stirred>::is_linked()) stirred_.push_back(*this);
+}
+
+void ControlBlock::enter(State state) {
+  state_ = state;
+  has_news_ = true;
+}
+
+void ControlBlock::tell_user() {
+  if (std::exchange(has_news_, false) && user_ != nullptr) user_->changed();
+}
+
+size_t ControlBlock::write(std::string_view bytes) {
+  const size_t count = sender_.write(bytes);
+  if (count > 0) stir();
+  return count;
+}
+
+void ControlBlock::note_read(size_t count) {
+  receiver_.note_read(count);
+  if (state_ != State::closed && receiver_.window_has_reopened()) stir();
+}
+
+void ControlBlock::shut_down() {
+  sender_.end();
+  if (state_ == State::established) enter(State::fin_wait_1);
+  if (state_ == State::close_wait) enter(State::last_ack);
+  stir();
+}
+
+void ControlBlock::set_options(const Options& options) {
+  options_ = options;
+  stir();
+}
+
+// A plain end would tell the peer that its bytes were read (RFC 9293, 3.6.1).
+void ControlBlock::close() {
+  if (receiver_.unread() > 0 || (state_ == State::syn_sent && sender_.queued() == 0)) return abort();
+  KEEL_ASSERT(hold_ == Hold::awaited || hold_ == Hold::held);
+  hold_ = Hold::closed;
+  user_ = nullptr;
+  shut_down();
+}
+
+void ControlBlock::abort() {
+  KEEL_ASSERT(hold_ == Hold::awaited || hold_ == Hold::held);
+  hold_ = Hold::aborted;
+  user_ = nullptr;
+  stir();
+}
+
+// True if the connection is closed, for this or any other reason.
+bool ControlBlock::carry_out_abort() {
+  if (hold_ == Hold::aborted) {
+    receiver_.note_read(receiver_.unread());
+    if (state_ != State::time_wait) fail_with_reset(Failure::aborted);
+  }
+  return state_ == State::closed;
+}
+
+void ControlBlock::finish(std::optional<Failure> failure) {
+  KEEL_ASSERT(state_ != State::closed);
+  if (state_ != State::time_wait) failure_ = failure;
+  sender_.abandon();
+  receiver_.discard_ahead();
+  enter(State::closed);
+}
+
+void ControlBlock::fail_with_reset(Failure failure) {
+  if (state_ == State::closed) return;
+  if (state_ != State::syn_sent && state_ != State::time_wait)
+    reset_to_send_ = on_wire(sender_.next_acceptable(peers_scale_.value_or(0)));
+  finish(failure);
+}
+
+void ControlBlock::evict() {
+  KEEL_ASSERT(state_ == State::time_wait || is_incoming_handshake());
+  finish(Failure::aborted);
+}
+
+void ControlBlock::resume(Time now) {
+  if (state_ == State::closed) return;
+  if (is_opening()) {
+    syn_repeated_ |= !std::exchange(syn_to_send_, true);
+  } else {
+    sender_.resume();
+    receiver_.acknowledge_by(now);
+  }
+  if (state_ != State::time_wait) end_quiet(now);
+}
+
+Status ControlBlock::status() const {
+  return {.ends = ends_,
+          .state = state_,
+          .incoming = incoming_,
+          .began = began_,
+          .unacknowledged = sender_.queued(),
+          .unread = receiver_.unread(),
+          .acknowledged = sender_.acknowledged_bytes(),
+          .received = receiver_.received(),
+          .next_sequence = on_wire(sender_.next()),
+          .round_trip = sender_.round_trip()};
+}
+
+// Timestamps keep the old connection's segments out of the new one, once they have had time to advance.
+bool ControlBlock::yields_to_outgoing(Time now) const {
+  return state_ == State::time_wait && stamps_.in_use() && (quiet_periods_ > 0 || now - quiet_since_ >= 1s);
+}
+
+// Above every number that the peer may have seen, as RFC 1122, 4.2.2.13 demands.
+uint32_t ControlBlock::successors_sequence() const { return on_wire(sender_.next() + UINT16_MAX); }
+
+size_t ControlBlock::mss() const {
+  return std::min<size_t>(peers_mss_, path_mtu_ - kPlainHeaders) -
+         (stamps_.in_use() ? Stamps::kOptionBytes : 0);
+}
+
+bool ControlBlock::is_lingering() const {
+  return state_ == State::time_wait || (state_ == State::fin_wait_2 && hold_ == Hold::closed);
+}
+
+void ControlBlock::end_quiet(Time now) {
+  quiet_since_ = now;
+  quiet_periods_ = 0;
+}
+
+Time ControlBlock::quiet_deadline() const {
+  if (is_opening()) return quiet_since_ + RoundTrip().timeout(commons_.settings, quiet_periods_);
+  if (is_lingering()) return quiet_since_ + (state_ == State::time_wait ? kTimeWaitPeriod : kFinWaitPeriod);
+  if (!options_.keep_alive || !sender_.all_acknowledged()) return kNoDeadline;
+  return quiet_since_ + (quiet_periods_ == 0 ? options_.keep_alive->idle : options_.keep_alive->interval);
+}
+
+Time ControlBlock::deadline() const {
+  if (state_ == State::closed) return kNoDeadline;
+  return std::min({quiet_deadline(), sender_.deadline(), receiver_.deadline()});
+}
+
+void ControlBlock::run_timers(Time now) {
+  if (carry_out_abort()) return;
+  if (now >= sender_.deadline()) {
+    const Sender::Outcome outcome = sender_.run_timers(now);
+    if (outcome == Sender::Outcome::gives_up) return fail_with_reset(Failure::timed_out);
+    probe_to_send_ |= outcome == Sender::Outcome::probes_window;
+  }
+  if (now < quiet_deadline()) return;
+  quiet_since_ = now;
+  ++quiet_periods_;
+  if (is_opening()) {
+    if (quiet_periods_ > (incoming_ ? kSynAckTries : commons_.settings.connect_tries))
+      return finish(Failure::timed_out);
+    syn_repeated_ |= !std::exchange(syn_to_send_, true);
+  } else if (is_lingering()) {
+    if (quiet_periods_ >= kLingerPeriods) finish(std::nullopt);
+  } else if (quiet_periods_ > options_.keep_alive->tries) {
+    fail_with_reset(Failure::timed_out);
+  } else {
+    probe_to_send_ = true;
+  }
+}
+
+Segment ControlBlock::blank_segment(Time now) const {
+  return {.source = ends_.local, .destination = ends_.remote, .timestamps = stamps_.for_sending(now)};
+}
+
+Packet ControlBlock::syn_packet(Time now) {
+  Segment segment = blank_segment(now);
+  segment.sequence = on_wire(sender_.next() - 1);
+  segment.flags = kSyn;
+  if (state_ == State::syn_received) {
+    segment.flags |= kAck;
+    segment.acknowledgment = on_wire(receiver_.next());
+  }
+  segment.window = receiver_.first_window();
+  segment.mss = commons_.settings.mtu - kPlainHeaders;
+  if (peers_scale_) segment.window_scale = Receiver::scale_for(commons_.settings);
+  segment.sack_permitted = sack_;
+  return Packet(segment);
+}
+
+std::optional<Packet> ControlBlock::next_packet(Time now) {
+  if (carry_out_abort()) {
+    if (!reset_to_send_) return std::nullopt;
+    return Packet(Segment{.source = ends_.local,
+                          .destination = ends_.remote,
+                          .sequence = *std::exchange(reset_to_send_, std::nullopt),
+                          .acknowledgment = on_wire(receiver_.next()),
+                          .flags = kRst | kAck});
+  }
+  if (is_opening() && std::exchange(syn_to_send_, false)) return syn_packet(now);
+  if (path_mtu_ < commons_.settings.mtu && now - path_shrank_at_ >= kPathMtuLife) {
+    path_mtu_ = commons_.settings.mtu;
+    sender_.set_mss(mss());
+  }
+
+  Segment segment = blank_segment(now);
+  Sender::Slice slice;
+  if (opened_ && !receiver_.owes_report() && sender_.next_slice(slice, options_.no_delay, now)) {
+    segment.sequence = on_wire(slice.begin);
+    segment.flags = slice.flags;
+  } else if (now >= receiver_.deadline() || (opened_ && receiver_.window_has_reopened())) {
+    segment.sequence = on_wire(sender_.next_acceptable(peers_scale_.value_or(0)));
+    receiver_.report_in(segment);
+  } else if (std::exchange(probe_to_send_, false)) {
+    // It has an old number, so that the peer must answer. The peer ignores the rest, so it settles no ACK.
+    segment.sequence = on_wire(sender_.unacknowledged() - 1);
+    receiver_.repeat_in(segment);
+    return Packet(segment);
+  } else {
+    return std::nullopt;
+  }
+  receiver_.acknowledge_in(segment);
+  return std::optional<Packet>(std::in_place, segment, slice.payload);
+}
+
+}  // namespace keel::tcp
