@@ -21,7 +21,7 @@ std::vector<std::string> row_of(const Json& swap) {
             "unknown",
             "-",
             fmt::format(swap.at("unreported")
-                            ? fmt::runtime("(any of {} swaps: an old kernel cannot say which)")
+                            ? fmt::runtime("(any of {} swaps: Keel cannot say which)")
                             : fmt::runtime("(up to {} more swaps, for which the list has no room)"),
                         field("unlisted"))};
   }

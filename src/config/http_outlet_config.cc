@@ -1,5 +1,7 @@
 #include "config/http_outlet_config.h"
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/parse.hpp>
 
 #include "protocol/calls/call_text.h"
@@ -50,12 +52,33 @@ std::string no_effect_line(const std::vector<uint32_t>& statuses) {
   return statuses.empty() ? "" : fmt::format("no_effect_statuses = [{}]\n", fmt::join(statuses, ", "));
 }
 
+std::vector<std::string> read_repeatable(const TomlTable& in) {
+  auto lines = in.get<std::vector<std::string>>("repeatable", {});
+  for (const std::string& line : lines) {
+    const Result<CallRequest> request = parse_call(line);
+    // A method in small letters, or a wildcard, would match nothing and nobody would notice.
+    if (!request || !request->target.starts_with('/') || line.find_first_of("?*\n") != std::string::npos ||
+        !boost::all(request->method, boost::is_from_range('A', 'Z')))
+      in.reject("repeatable",
+                "must each be a method and an exact path with no query, such as \"POST /search\"");
+  }
+  return lines;
+}
+
+std::string list_line(std::string_view key, const std::vector<std::string>& texts) {
+  if (texts.empty()) return "";
+  std::vector<std::string> quoted;
+  std::ranges::transform(texts, std::back_inserter(quoted), toml_quote);
+  return fmt::format("{} = [{}]\n", key, fmt::join(quoted, ", "));
+}
+
 CallTerms read_terms(const TomlTable& in) {
   CallTerms terms{.key_header = in.get<std::string>("idempotency_header", ""),
                   .key_lifetime = read_seconds(in, "key_lifetime_s", 1s, 24h * 3650, Duration{}),
                   .final_statuses = in.get<std::vector<uint32_t>>("final_statuses", {}),
                   .no_effect_statuses = read_no_effect_statuses(in),
-                  .varying_headers = in.get<std::vector<std::string>>("varying_headers", {})};
+                  .varying_headers = in.get<std::vector<std::string>>("varying_headers", {}),
+                  .repeatable = read_repeatable(in)};
   if (in.has("idempotency_header") != in.has("key_lifetime_s"))
     in.reject("idempotency_header", "and key_lifetime_s must be given together");
   if (in.has("idempotency_header") && !may_be_set(terms.key_header))
@@ -122,8 +145,8 @@ std::string to_toml(const HttpOutletConfig& outlet) {
                        fmt::join(terms.final_statuses, ", "));
   }
   out += no_effect_line(outlet.terms.no_effect_statuses);
-  if (const auto& names = outlet.terms.varying_headers; !names.empty())
-    out += fmt::format("varying_headers = [\"{}\"]\n", fmt::join(names, "\", \""));
+  out += list_line("varying_headers", outlet.terms.varying_headers);
+  out += list_line("repeatable", outlet.terms.repeatable);
   for (const auto& [name, value, file, is_public] : outlet.headers) {
     out += fmt::format("headers.{} = {}\n", toml_quote(name),
                        file        ? fmt::format("{{ file = {} }}", toml_quote(file->native()))
@@ -133,10 +156,13 @@ std::string to_toml(const HttpOutletConfig& outlet) {
   return out;
 }
 
-VmOutletConfig read_vm_outlet(const TomlTable& in) { return {in.name("vm"), read_no_effect_statuses(in)}; }
+VmOutletConfig read_vm_outlet(const TomlTable& in) {
+  return {in.name("vm"), read_no_effect_statuses(in), read_repeatable(in)};
+}
 
 std::string to_toml(const VmOutletConfig& outlet) {
-  return fmt::format("kind = \"vm\"\nvm = \"{}\"\n", outlet.vm) + no_effect_line(outlet.no_effect_statuses);
+  return fmt::format("kind = \"vm\"\nvm = \"{}\"\n", outlet.vm) + no_effect_line(outlet.no_effect_statuses) +
+         list_line("repeatable", outlet.repeatable);
 }
 
 }  // namespace keel

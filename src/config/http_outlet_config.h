@@ -30,6 +30,7 @@ std::string to_toml(const HttpOutletConfig& outlet);  // Without the table's hea
 struct VmOutletConfig {
   std::string vm;
   std::vector<uint32_t> no_effect_statuses;
+  std::vector<std::string> repeatable;
 };
 
 VmOutletConfig read_vm_outlet(const TomlTable& in);

@@ -32,6 +32,9 @@ class ConfiguredOutlets final : public Outlets {
   bool callee_did_nothing(const std::string& name, uint32_t status) const override {
     return services_.callee_did_nothing(name, status);
   }
+  std::vector<std::string> repeatable_at_callee(const std::string& name) const override {
+    return services_.repeatable_at_callee(name);
+  }
 
  private:
   Executor executor_;

@@ -55,6 +55,12 @@ bool HttpsServices::callee_did_nothing(const std::string& name, uint32_t status)
   return found != callees_.end() && std::ranges::count(found->second.no_effect_statuses, status) > 0;
 }
 
+std::vector<std::string> HttpsServices::repeatable_at_callee(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = callees_.find(name);
+  return found == callees_.end() ? std::vector<std::string>() : found->second.repeatable;
+}
+
 OutletNames HttpsServices::names() const {
   const std::lock_guard lock(mutex_);
   OutletNames names;

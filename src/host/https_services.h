@@ -19,8 +19,9 @@ class HttpsServices {
 
   std::shared_ptr<const HttpsService> find(const std::string& name) const;
   ByName all() const;
-  std::string callee_of(const std::string& name) const;  // This and the next are as in Outlets.
+  std::string callee_of(const std::string& name) const;  // This and the next two are as in Outlets.
   bool callee_did_nothing(const std::string& name, uint32_t status) const;
+  std::vector<std::string> repeatable_at_callee(const std::string& name) const;
   OutletNames names() const;  // Of both kinds.
 
  private:

@@ -21,7 +21,7 @@ keel_library(keel_protocol
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           holder/health.cc holder/succession.cc
           calls/call_book.cc calls/call_clock.cc calls/call_text.cc calls/calls.cc calls/calls_doubts.cc calls/calls_sending.cc
-          calls/call_pages.cc calls/call_print.cc calls/calls_keys.cc calls/calls_reports.cc
+          calls/call_kind.cc calls/call_pages.cc calls/call_print.cc calls/calls_keys.cc calls/calls_reports.cc
           calls/calls_to_vms.cc calls/service_reply.cc calls/vm_calls.cc
           calls/call_cycles.cc calls/wait_graph.cc holder/loans.cc devices/used_numbers.cc program/overtaking.cc program/request_words.cc
           calls/calls_offers.cc calls/left_calls.cc holder/primary_calls.cc node/node_calls.cc
@@ -35,7 +35,7 @@ keel_test(protocol_test
           devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
           records/place_test.cc holder/succession_test.cc
-          calls/wait_graph_test.cc devices/used_numbers_test.cc
+          calls/call_kind_test.cc calls/wait_graph_test.cc devices/used_numbers_test.cc
           calls/call_book_test.cc calls/call_print_test.cc calls/call_text_test.cc program/secrets_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

@@ -12,14 +12,14 @@ KEEL_VALUES(CallStage, CallStage::in_doubt, (0, open), (1, answered), (2, in_dou
 KEEL_VALUES(Effect, Effect::may_have_run, (0, may_have_run), (1, none), (2, ran));
 KEEL_FIELDS(CallPrint, (1, target), (2, all_fields), (3, fields), (4, origin), (5, follow_up), (6, left_out));
 KEEL_FIELDS(CallSender, (1, generation), (2, host), (400, reported));
-KEEL_FIELDS(Caller, (1, ticket), (2, replaces), (460, asks));
+KEEL_FIELDS(Caller, (1, ticket), (2, replaces), (460, asks), (640, exempt));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
             (7, key_header), (8, key_lifetime), (9, senders), (10, first_allowed), (11, maybe_sent),
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
             (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
             (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
-            (411, lacks_senders), (412, pause), (430, is_outcome));
+            (411, lacks_senders), (412, pause), (430, is_outcome), (640, is_single_use));
 
 namespace {
 

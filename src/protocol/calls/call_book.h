@@ -26,13 +26,15 @@ struct Caller {
   uint64_t ticket = 0;
   uint64_t replaces = 0;  // As in CallAnswer.
   bool asks = false;      // For a large response: see kLargestUnasked.
+  uint64_t exempt = 0;    // The serial under which the kernel lists it as owed, though it is no payment.
 };
 
 struct Call {
   CallId id;
   std::string outlet;
   CallStage stage = CallStage::open;
-  bool has_effect = true;  // False for GET and HEAD, and for what only carries an answer of Keel's own.
+  bool has_effect = true;  // It is a payment (call_kind.h). What only carries an answer of Keel's own is not.
+  bool is_single_use = false;
   Effect effect = Effect::may_have_run;  // An open call that has run only fetches its response again.
   uint64_t digest = 0;
   CallPrint print;
@@ -78,6 +80,8 @@ struct Call {
   bool key_in_pages = false;
 
   bool is_to_vm() const { return !callee.empty(); }
+  // Whether each attempt must be known to later holders. Another VM tells a repeat by its number.
+  bool needs_sender() const { return has_effect || (is_single_use && !is_to_vm()); }
   bool is_known_to_have_run() const;
   bool was_sent_on() const;                   // Some attempt got a 3xx of the kind that can follow the work.
   bool note_status(uint32_t seen);            // False if the one that it has says more about whether it ran.

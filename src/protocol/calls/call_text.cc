@@ -20,35 +20,16 @@ char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + '
 
 bool is_letter_or_digit(char c) { return (lower(c) >= 'a' && lower(c) <= 'z') || (c >= '0' && c <= '9'); }
 
-// Removes the separator too.
-std::string_view take_until(std::string_view& text, char separator) {
-  const std::string_view part = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), part.size() + 1));
-  return part;
-}
-
 template <class Number>
 bool read_whole(std::string_view digits, Number& number, int base = 10) {
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number, base);
   return error == std::errc{} && end == digits.end();
 }
 
-std::string decoded(std::string_view path) {
-  std::string out;
-  for (size_t at = 0; at < path.size(); ++at) {
-    uint8_t byte = 0;
-    const bool escaped =
-        path[at] == '%' && at + 2 < path.size() && read_whole(path.substr(at + 1, 2), byte, 16);
-    out += escaped ? static_cast<char>(byte) : path[at];
-    if (escaped) at += 2;
-  }
-  return out;
-}
-
 // Some servers take a backslash for a slash, and end a segment at a semicolon or a zero byte.
 bool climbs(std::string_view target) {
   std::string path(target.substr(0, target.find('?')));
-  for (int round = 0; round < kMostDecodings; ++round) path = decoded(path);
+  for (int round = 0; round < kMostDecodings; ++round) path = percent_decoded(path);
   const auto ends_segment = [](char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; };
   std::ranges::replace_if(path, ends_segment, '/');
   return (path + '/').find("/../") != std::string::npos;
@@ -60,6 +41,24 @@ bool is_target(std::string_view target) {
 }
 
 }  // namespace
+
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view part = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), part.size() + 1));
+  return part;
+}
+
+std::string percent_decoded(std::string_view text) {
+  std::string out;
+  for (size_t at = 0; at < text.size(); ++at) {
+    uint8_t byte = 0;
+    const bool escaped =
+        text[at] == '%' && at + 2 < text.size() && read_whole(text.substr(at + 1, 2), byte, 16);
+    out += escaped ? static_cast<char>(byte) : text[at];
+    if (escaped) at += 2;
+  }
+  return out;
+}
 
 bool CallField::is(std::string_view other) const { return std::ranges::equal(name, other, {}, lower, lower); }
 

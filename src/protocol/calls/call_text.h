@@ -8,6 +8,9 @@
 
 namespace keel {
 
+std::string_view take_until(std::string_view& text, char separator);  // It removes the separator too.
+std::string percent_decoded(std::string_view text);
+
 bool is_field_name(std::string_view name);
 bool is_field_value(std::string_view value);
 // Whether it is about one connection or the framing, and so is for whoever writes a message to choose.
@@ -43,7 +46,7 @@ enum class CallError : uint8_t {
   duplicate,
   key_reused,
   already_made,
-  // The call is in doubt, unless it only reads.
+  // The call is in doubt, if it is a payment.
   in_doubt,
   too_large,
 };

@@ -68,7 +68,7 @@ void Calls::resume_after_loss(bool is_copy) {
   resume();
   if (call_hold::is_needed(journal_.state())) journal_.record(call_hold::as_event(true));
   for (auto [id, call] : std::map(book_.all())) {
-    if (call.stage == CallStage::answered || !call.has_effect) continue;
+    if (call.stage == CallStage::answered || (!call.has_effect && !call.is_single_use)) continue;
     if (is_copy) call.senders.clear();  // Whoever accepts a copy answers for its original.
     call.lacks_senders = true;
     if (const auto& origin = journal_.state().origin;
@@ -105,16 +105,21 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
   });
 }
 
-void Calls::hear(GuestCall news) {
+bool Calls::hear(GuestCall news) {
   if (news.step == CallStep::made) return made(std::move(news));
-  if (news.step == CallStep::wants) return hear_wish(news.ticket, WantedPart::unpack(news.serial));
-  const Call* known = book_.last_asked_by(news.ticket);
-  if (known == nullptr) return;
-  Call call = *known;
+  if (news.step == CallStep::wants) {
+    hear_wish(news.ticket, WantedPart::unpack(news.serial));
+  } else if (const Call* known = book_.last_asked_by(news.ticket)) {
+    hear_of_reading(*known, news.step);
+  }
+  return false;
+}
+
+void Calls::hear_of_reading(Call call, CallStep step) {
   if (!call.has_effect) {
-    if (news.step == CallStep::unattended) drop_read(call);
-  } else if (news.step != CallStep::consumed) {
-    call.unattended = news.step == CallStep::unattended;
+    if (step == CallStep::unattended) drop_read(call);
+  } else if (step != CallStep::consumed) {
+    call.unattended = step == CallStep::unattended;
     call.has_had_status = call.has_had_status || !call.unattended;
     book_.put(std::move(call));
   } else if (call.stage != CallStage::open) {
@@ -129,40 +134,68 @@ const CallTerms& Calls::terms_of(const std::string& outlet) const {
   return found != nullptr ? found->terms() : kNoKeys;
 }
 
-void Calls::made(GuestCall news) {
+bool Calls::made(GuestCall news) {
   follow_debts();
   settle_what_was_read();
   const std::string& name = journal_.state().outlets[news.outlet];
   const Result<CallRequest> request = parse_call(news.request);
-  if (!request) return refuse(news, CallError::invalid, request.error().message);
+  if (!request) {
+    refuse(news, CallError::invalid, request.error().message);
+    return news.serial != 0;
+  }
   const bool is_https = context_.ports.outlets.for_calls(name) != nullptr;
-  const CallTerms& terms = terms_of(name);
   Call call{.outlet = name,
-            .has_effect = !request->only_reads(),
             .callee = is_https ? "" : context_.ports.outlets.callee_of(name),
             .callers = {{.ticket = news.ticket, .asks = news.asks}},
             .ticket = news.ticket};
-  // Each such call would hold one of its places for requests while it waited for another.
-  if (call.callee == record_.name)
-    return refuse(news, CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
-  if (call.has_effect) {
-    ++requests_with_effect_;
-    Result<std::string> key = key_in(*request, terms.key_header);
-    if (!key) return refuse(news, CallError::invalid, key.error().message);
-    call.digest = digest_of(name, *request);
-    call.key_is_programs = !key->empty();
+  Result<std::string> key = key_in(*request, terms_of(name).key_header);
+  const CallKind kind = classify(call, *request, key != "");
+  const bool is_payment = call.has_effect = kind == CallKind::payment;
+  call.is_single_use = kind == CallKind::single_use;
+  Caller& caller = call.callers.front();
+  if (!is_payment) debts_.set_exempt(caller.exempt = news.serial, true);
+  const auto turn_away = [&](CallError error, std::string_view why) {
+    is_payment ? refuse(news, error, why) : refuse(caller, 0, error, why);
+  };
+
+  if (call.callee == record_.name) {
+    // Each such call would hold one of its places for requests while it waited for another.
+    turn_away(CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
+  } else if (!is_payment) {
+    const std::string why = why_no_room(call);
+    why.empty() ? add(std::move(call), std::move(news.request), true) : turn_away(CallError::not_sent, why);
+  } else if (!key) {
+    turn_away(CallError::invalid, key.error().message);
+  } else {
     call.key = std::move(*key);
-    call.key_header = terms.key_header;
-    call.key_lifetime = terms.key_lifetime;
+    take_payment(std::move(call), *request, std::move(news));
   }
+  return is_payment;
+}
+
+CallKind Calls::classify(const Call& call, const CallRequest& request, bool has_key) const {
+  const CallKind kind =
+      call.is_to_vm() ? kind_of(request, has_key, context_.ports.outlets.repeatable_at_callee(call.outlet))
+                      : kind_of(request, has_key, terms_of(call.outlet).repeatable);
+  // A holder of 0.6.0 resends all that is no payment.
+  return kind == CallKind::single_use && context_.level() < kNinthLevel ? CallKind::payment : kind;
+}
+
+void Calls::take_payment(Call call, const CallRequest& request, GuestCall news) {
+  const CallTerms& terms = terms_of(call.outlet);
+  ++requests_with_effect_;
+  call.digest = digest_of(call.outlet, request);
+  call.key_is_programs = !call.key.empty();
+  call.key_header = terms.key_header;
+  call.key_lifetime = terms.key_lifetime;
   bool key_is_free = true;
   if (call.key_is_programs) {
-    call.print = print_of(*request, terms);
-    if (const Call* first = book_.with_key(name, call.key))
-      return reuse_key(*first, std::move(call), *request, std::move(news));
-    const bool knows = cache_.attempt([&] { key_is_free = !pages_->with_key(name, call.key); });
+    call.print = print_of(request, terms);
+    if (const Call* first = book_.with_key(call.outlet, call.key))
+      return reuse_key(*first, std::move(call), request, std::move(news));
+    const bool knows = cache_.attempt([&] { key_is_free = !pages_->with_key(call.outlet, call.key); });
     key_is_free = knows && key_is_free;
-  } else if (const Call* equal = call.has_effect ? book_.unheard_of(call.digest) : nullptr) {
+  } else if (const Call* equal = book_.unheard_of(call.digest)) {
     return refuse(
         news, CallError::duplicate,
         fmt::format("this equals call {}, which may have been made, and whose outcome the program has not "
@@ -171,7 +204,7 @@ void Calls::made(GuestCall news) {
   }
   if (const std::string why = why_no_room(call); key_is_free && !why.empty())
     return refuse(news, CallError::not_sent, why);
-  if (call.has_effect) note_request(call, news.serial);
+  note_request(call, news.serial);
   add(std::move(call), std::move(news.request), key_is_free);
 }
 
@@ -210,18 +243,18 @@ void Calls::add(Call call, std::string request, bool key_is_free) {
   if (call.has_effect && call.key_header.empty()) call.pause = routes_[call.outlet].pause;
   const bool may_leave =
       call.is_to_vm() ? bind(call) : !call.key_header.empty() || (has_connection(call) && call.pause == 0s);
-  if (may_leave && call.has_effect && may_claim(call)) claim(call);
+  if (may_leave && call.needs_sender() && may_claim(call)) claim(call);
   book_.put(std::move(call), std::move(request), std::nullopt);
   await_commit(id);
 }
 
 void Calls::refuse(const GuestCall& request, CallError error, std::string_view why) {
-  refuse(request.ticket, request.serial != 0 ? debts_.note_call(request.serial) : 0, error, why);
+  refuse(Caller{request.ticket}, request.serial != 0 ? debts_.note_call(request.serial) : 0, error, why);
 }
 
 // Once the kernel has taken this answer, it has the request owed no more.
-void Calls::refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why) {
-  answer_itself({.callers = {{ticket}}, .debt = debt}, error, why);
+void Calls::refuse(const Caller& caller, uint64_t debt, CallError error, std::string_view why) {
+  answer_itself({.callers = {{.ticket = caller.ticket, .exempt = caller.exempt}}, .debt = debt}, error, why);
 }
 
 void Calls::tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why) {
@@ -251,7 +284,7 @@ void Calls::turn_callers_away(Call call, CallError error, std::string_view why) 
   close(call.id);
   book_.put(std::move(call));
   for (const Caller& caller : callers)
-    is_outcome ? tell_outcome(caller, debt, error, why) : refuse(caller.ticket, debt, error, why);
+    is_outcome ? tell_outcome(caller, debt, error, why) : refuse(caller, debt, error, why);
 }
 
 // Its effect is known, though the service has given it no response.
@@ -282,7 +315,9 @@ void Calls::taken(const CallAnswer& answer) {
   const Call* known = answer.is_last() ? book_.with_ticket(answer.ticket) : nullptr;
   if (known == nullptr) return;
   Call call = *known;
-  std::erase_if(call.callers, [&](const Caller& caller) { return caller.ticket == answer.ticket; });
+  const auto caller = std::ranges::find(call.callers, answer.ticket, &Caller::ticket);
+  debts_.set_exempt(caller->exempt, false);
+  call.callers.erase(caller);
   if (call.stage == CallStage::answered) {
     const uint64_t refused = call.has_effect ? 0 : call.debt;
     file_answered(std::move(call));
@@ -318,9 +353,15 @@ void Calls::store_answer(Call call) {
 
 void Calls::drop_read(const Call& call) {
   if (call.stage != CallStage::open || open_.at(call.id).state == Open::State::answered) return;
+  end_unanswered(call, CallError::in_doubt, "its caller has gone");
+}
+
+// Nobody has to find out what became of a call that is no payment.
+void Calls::end_unanswered(Call call, CallError error, std::string_view why) {
+  KEEL_ASSERT(!call.has_effect);
   close(call.id);
   book_.erase(call.id);
-  refuse(call.ticket, 0, CallError::in_doubt, "its caller has gone");
+  for (const Caller& caller : call.callers) refuse(caller, 0, error, why);
 }
 
 void Calls::program_ended() {

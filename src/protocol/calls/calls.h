@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - A holder begins an attempt only once a checkpoint is committed that names it as the call's last sender.
-//   A call that only reads needs no sender, but waits for its checkpoint all the same.
+//   A call that is repeatable needs no sender, but waits for its checkpoint all the same.
 // - Once an attempt may have arrived, another is made only with the same key, in the first half of its life,
 //   or to the same VM under the same number.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
@@ -18,6 +18,7 @@
 
 #include "protocol/calls/call_book.h"
 #include "protocol/calls/call_clock.h"
+#include "protocol/calls/call_kind.h"
 #include "protocol/calls/call_list.h"
 #include "protocol/calls/call_pages.h"
 #include "protocol/calls/call_text.h"
@@ -58,7 +59,7 @@ class Calls {
   // Whether a guest that has taken the first of `untaken` may have made these calls.
   bool plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const;
   void taken(const CallAnswer& answer);
-  void hear(GuestCall news);
+  bool hear(GuestCall news);  // True if that is a request which is a payment, whatever becomes of it.
   void program_ended();
   std::optional<CallOutcome> outcome_of(uint64_t debt) const;
 
@@ -161,12 +162,15 @@ class Calls {
 
   // calls.cc
   const CallTerms& terms_of(const std::string& outlet) const;
-  void made(GuestCall news);
+  void hear_of_reading(Call call, CallStep step);
+  bool made(GuestCall news);
+  CallKind classify(const Call& call, const CallRequest& request, bool has_key) const;
+  void take_payment(Call call, const CallRequest& request, GuestCall news);
   void note_request(Call& call, uint64_t serial);
   std::string why_no_room(const Call& call) const;
   void add(Call call, std::string request, bool key_is_free);
   void refuse(const GuestCall& request, CallError error, std::string_view why);
-  void refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why);
+  void refuse(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
   void tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
   void answer_itself(Call answer, CallError error, std::string_view why);
   void turn_callers_away(Call call, CallError error, std::string_view why);
@@ -174,6 +178,7 @@ class Calls {
   void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response);
   void store_answer(Call call);
   void drop_read(const Call& call);
+  void end_unanswered(Call call, CallError error, std::string_view why);
   void owe_refusal(Call refusal);
   uint64_t outputs_made() const;  // It rises with each swap, and each request that has an effect.
   CallId next_id() { return {record_.generation, ++last_number_}; }

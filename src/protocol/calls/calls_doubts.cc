@@ -4,6 +4,18 @@
 #include "protocol/wire/reasons.h"
 
 namespace keel {
+namespace {
+
+// Nearly all of a token request is a secret, and nobody needs it to resolve anything.
+void hide_grant(CallRequest& request) {
+  const std::string_view grant = grant_in(request);
+  if (grant.empty()) return;
+  request.body = fmt::format("grant_type={}", grant);
+  request.target.resize(std::min(request.target.size(), request.target.find('?')));
+  request.fields.clear();
+}
+
+}  // namespace
 
 std::string Calls::what_happened(const Call& call) const {
   const Open& open = open_.at(call.id);
@@ -21,6 +33,7 @@ std::string Calls::what_happened(const Call& call) const {
 }
 
 void Calls::doubt(Call call, const std::string& why, CallError error) {
+  if (!call.has_effect) return end_unanswered(std::move(call), error, why);
   if (call.effect == Effect::ran) return end_unsent(call, CallError::already_made, already_made(call));
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
@@ -132,6 +145,7 @@ CallList Calls::list() const {
                       .senders = call.sending_hosts(),
                       .status = in_doubt ? call.status : open_.at(id).last_status,
                       .why = in_doubt ? call.why : what_happened(call)};
+    hide_grant(listed.request);
     for (std::string* text : {&listed.request.target, &listed.request.body}) *text = secrets.hide(*text);
     for (CallField& field : listed.request.fields) field.value = secrets.hide(field.value);
     list.calls.push_back(std::move(listed));

@@ -155,7 +155,7 @@ void Calls::join(Call first, const GuestCall& repeat) {
     deliver(*book_.find(id), caller, open_.at(id).last.status, open_.at(id).last.response);
   }
   // Only now, since a ticket is one call's at a time.
-  if (gone) refuse(gone->ticket, debt, CallError::duplicate, "a later request waits for this call");
+  if (gone) refuse(*gone, debt, CallError::duplicate, "a later request waits for this call");
 }
 
 void Calls::deliver_stored(const Call& call, const Caller& caller) {

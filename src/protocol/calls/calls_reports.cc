@@ -31,7 +31,7 @@ void Calls::leave_flights() {
     const Call& call = *book_.find(id);
     std::shared_ptr<Flight> flight = std::exchange(open.flight, nullptr);
     if (flight) flight->on_end = nullptr;
-    if (!call.has_effect || call.senders.empty() || call.is_to_vm()) continue;
+    if (call.senders.empty() || call.is_to_vm()) continue;
     if (is_success(open.last_status)) flight = nullptr;  // That says more than a resend can.
     if (open.state == Open::State::answered) flight = std::make_shared<Flight>(Flight{open.last});
     if (!flight && open.maybe_sent) {
@@ -50,7 +50,7 @@ void Calls::leave_flights() {
 
 // A holder that is cut off goes on for a while, and what it records then never reaches its successor.
 void Calls::keep_until_commit(const Call& call, const Attempt& attempt) {
-  if (!call.has_effect || call.senders.empty() || call.is_to_vm()) return;
+  if (call.senders.empty() || call.is_to_vm()) return;
   uncommitted_.push_back(
       {record_.id, call.id, call.senders.back().generation, open_.at(call.id).maybe_sent, attempt});
   ++uncommitted_uncut_;

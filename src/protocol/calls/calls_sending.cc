@@ -168,7 +168,7 @@ void Calls::step(const Call& call) {
   if (unchecked_.contains(id)) return schedule(id, now + 1ns);
 
   CallOutlet* outlet = context_.ports.outlets.for_calls(call.outlet);
-  const bool is_resend = call.has_effect && may_have_arrived(call);
+  const bool is_resend = call.needs_sender() && may_have_arrived(call);
   const bool has_other_kind =
       call.is_to_vm() ? outlet != nullptr : !context_.ports.outlets.callee_of(call.outlet).empty();
   if (has_other_kind && !is_resend) {
@@ -193,14 +193,15 @@ void Calls::step(const Call& call) {
       }
       return schedule(id, now + timing::kRetry);
     }
-    if (!is_mine(call) && !has_connection(call)) return dial(id, *outlet);
   }
+  if (call.needs_sender() && call.key_header.empty() && !is_mine(call) && !has_connection(call))
+    return dial(id, *outlet);
   // The key of a call that has never left can begin its life again.
   const auto is_stale = [&] {
     return !call.key_header.empty() &&
            now - clock_.host_time(call.first_allowed) > resend_deadline(call) - now;
   };
-  if (!call.has_effect || (is_mine(call) && (is_resend || !is_stale()))) return send(call, *outlet);
+  if (!call.needs_sender() || (is_mine(call) && (is_resend || !is_stale()))) return send(call, *outlet);
   if (!may_claim(call)) return schedule(id, now + timing::kRetry);
   Call claimed = call;
   claim(claimed);
@@ -229,6 +230,7 @@ void Calls::dial(CallId id, CallOutlet& outlet) {
 std::string Calls::why_no_resend(const Call& call, const CallOutlet* outlet) const {
   const CallTerms& terms =
       outlet != nullptr ? outlet->terms() : CallTerms{call.key_header, call.key_lifetime};
+  if (call.is_single_use) return "only the program may repeat this token request";
   if (call.key_header.empty()) return "the outlet has no keys";
   if (!CallField{terms.key_header}.is(call.key_header)) return "the outlet no longer takes its key";
   return context_.now() >= resend_deadline(call) ? "half of its key's lifetime has passed" : "";
@@ -337,9 +339,9 @@ void Calls::try_again(const Call& call) {
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
   if (!has_left && last.why.empty()) return schedule(id, now);
-  if (call.has_effect && call.key_header.empty() && !call.is_to_vm()) {
+  if (call.needs_sender() && call.key_header.empty() && !call.is_to_vm()) {
     if (open.maybe_sent) {
-      pause_after_failure(call, last);
+      if (call.has_effect) pause_after_failure(call, last);
       return schedule(id, now);
     }
     give_up_claim(call);

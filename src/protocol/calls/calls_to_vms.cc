@@ -140,7 +140,7 @@ void Calls::on_refusal(const Call& call, const Error& error) {
           });
     case Errc::too_old:
     case Errc::conflict:
-      if (!call.has_effect) {
+      if (!call.has_effect && !call.is_single_use) {
         open.sent_as = next_id();
         break;
       }

@@ -37,6 +37,7 @@ struct CallTerms {
   std::vector<uint32_t>
       no_effect_statuses;  // Besides 4xx, 307 and 308, those of an attempt that did nothing.
   std::vector<std::string> varying_headers;  // Besides the usual ones, those in which a retry may differ.
+  std::vector<std::string> repeatable;       // As "METHOD PATH", the requests that have no effect.
 
   bool operator==(const CallTerms&) const = default;
 };

@@ -110,6 +110,7 @@ class Outlets {
   virtual std::string callee_of(const std::string& /*name*/) const { return ""; }
   // Whether an outlet of that kind declares that its VM gives the status only when it has done nothing.
   virtual bool callee_did_nothing(const std::string& /*name*/, uint32_t /*status*/) const { return false; }
+  virtual std::vector<std::string> repeatable_at_callee(const std::string& /*name*/) const { return {}; }
 };
 
 }  // namespace keel
