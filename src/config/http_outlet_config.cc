@@ -78,7 +78,8 @@ CallTerms read_terms(const TomlTable& in) {
                   .final_statuses = in.get<std::vector<uint32_t>>("final_statuses", {}),
                   .no_effect_statuses = read_no_effect_statuses(in),
                   .varying_headers = in.get<std::vector<std::string>>("varying_headers", {}),
-                  .repeatable = read_repeatable(in)};
+                  .repeatable = read_repeatable(in),
+                  .renewed_headers = in.get<std::vector<std::string>>("renewed_headers", {})};
   if (in.has("idempotency_header") != in.has("key_lifetime_s"))
     in.reject("idempotency_header", "and key_lifetime_s must be given together");
   if (in.has("idempotency_header") && !may_be_set(terms.key_header))
@@ -93,6 +94,12 @@ CallTerms read_terms(const TomlTable& in) {
   }
   if (!std::ranges::all_of(terms.varying_headers, is_field_name))
     in.reject("varying_headers", "must be names of headers");
+  if (in.has("renewed_headers") && terms.key_header.empty())
+    in.reject("renewed_headers", "is about resends, which need idempotency_header. Use varying_headers");
+  for (const std::string& name : terms.renewed_headers) {
+    if (!may_be_set(name) || CallField{name}.is(terms.key_header))
+      in.reject("renewed_headers", "must be names of headers that carry credentials");
+  }
   return terms;
 }
 
@@ -146,6 +153,7 @@ std::string to_toml(const HttpOutletConfig& outlet) {
   }
   out += no_effect_line(outlet.terms.no_effect_statuses);
   out += list_line("varying_headers", outlet.terms.varying_headers);
+  out += list_line("renewed_headers", outlet.terms.renewed_headers);
   out += list_line("repeatable", outlet.terms.repeatable);
   for (const auto& [name, value, file, is_public] : outlet.headers) {
     out += fmt::format("headers.{} = {}\n", toml_quote(name),

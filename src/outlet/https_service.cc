@@ -88,7 +88,7 @@ Result<HttpsService> HttpsService::load(const HttpOutletConfig& config) {
     if (file && (field.value.empty() || !is_field_value(field.value)))
       return fail(Errc::invalid, "{} must have the value of {}, on one line", file->native(), name);
     service.fields.push_back(field);
-    service.config.terms.varying_headers.push_back(name);  // The program's own is never sent.
+    service.config.terms.own_headers.push_back(name);
     if (file || (!is_public && !only_describes(field))) add_credentials(field, service.credentials);
   }
   // Nobody could find a credential in a compressed response.

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 #include "base/hash.h"
@@ -33,6 +34,10 @@ constexpr auto kVaryingParameters = std::to_array<std::string_view>(
 constexpr auto kBalancersCookies = std::to_array<std::string_view>(
     {"awsalb", "awselb", "gclb", "gcilb", "arraffinity", "applicationgatewayaffinity", "bigipserver", "__cf",
      "_cfuvid", "serverid", "ingresscookie", "incap_ses", "nsc_"});
+
+// Parts of a name.
+constexpr auto kCredentialWords =
+    std::to_array<std::string_view>({"auth", "token", "cookie", "session", "api-key", "apikey"});
 
 constexpr uint32_t kLeftOutMask = (1U << CallPrint::kLeftOutBits) - 1;
 constexpr size_t kMostFieldsTried = 10;  // Each doubles the chance that sums agree by accident.
@@ -77,7 +82,12 @@ uint64_t hash_of(const CallField& field) {
 
 bool is_left_out(uint64_t field, const CallTerms& terms) {
   const auto is_it = [&](const std::string& name) { return hash_of_name(name) == field >> 32; };
-  return is_it(terms.key_header) || std::ranges::any_of(terms.varying_headers, is_it);
+  return is_it(terms.key_header) || std::ranges::any_of(terms.varying_headers, is_it) ||
+         std::ranges::any_of(terms.renewed_headers, is_it) || std::ranges::any_of(terms.own_headers, is_it);
+}
+
+bool is_among(const std::vector<std::string>& names, const CallField& field) {
+  return std::ranges::any_of(names, [&](const std::string& name) { return field.is(name); });
 }
 
 CallPrint summed(CallPrint print, const CallTerms& terms) {
@@ -131,6 +141,28 @@ std::string difference(const CallPrint& first, bool has_same_digest, const CallR
            std::ranges::count(first.fields, hash_of(each)) == 0;
   });
   return field != request.fields.end() ? "another " + field->name : "other headers";
+}
+
+bool has_same_account(const CallPrint& first, const CallRequest& retry, CallTerms terms) {
+  terms.varying_headers.clear();
+  return difference(first, true, retry, terms).empty();
+}
+
+bool renews(const CallRequest& stored, const CallRequest& retry, const CallTerms& terms) {
+  const auto renewed = std::views::filter([&](const CallField& field) {
+    return is_among(terms.renewed_headers, field) && !is_among(terms.own_headers, field);
+  });
+  return !std::ranges::equal(stored.fields | renewed, retry.fields | renewed);
+}
+
+bool has_own_credentials(const CallRequest& request, const CallTerms& terms) {
+  if (is_among(terms.own_headers, {"Authorization"})) return false;
+  return std::ranges::any_of(request.fields, [&](const CallField& field) {
+    const std::string name = boost::to_lower_copy(field.name);
+    const auto is_in_it = [&](std::string_view word) { return name.find(word) != std::string::npos; };
+    return !is_among(terms.own_headers, field) &&
+           (is_among(terms.varying_headers, field) || std::ranges::any_of(kCredentialWords, is_in_it));
+  });
 }
 
 }  // namespace keel

@@ -28,4 +28,13 @@ inline uint32_t origin_of(uint64_t digest) { return static_cast<uint32_t>(digest
 std::string difference(const CallPrint& first, bool has_same_digest, const CallRequest& request,
                        const CallTerms& terms);
 
+// Whether a retry surely speaks for the first one's account. A service that has a set of keys for each
+// account would take any other for a new payment.
+bool has_same_account(const CallPrint& first, const CallRequest& retry, CallTerms terms);
+// Whether a retry has other values than `stored` in the outlet's `renewed_headers`.
+bool renews(const CallRequest& stored, const CallRequest& retry, const CallTerms& terms);
+// Whether a 401 can be about credentials that the request itself carries. This goes by the headers' names, so
+// it may decide only when to say that an outcome is unknown.
+bool has_own_credentials(const CallRequest& request, const CallTerms& terms);
+
 }  // namespace keel

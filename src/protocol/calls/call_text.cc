@@ -156,12 +156,13 @@ Result<CallId> parse_call_id(std::string_view text) {
 }
 
 Bytes error_response(CallError error, std::string_view why) {
-  static constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kErrors{
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kErrors{
       {{"400 Bad Request", "invalid"},
        {"503 Service Unavailable", "not-sent"},
        {"409 Conflict", "duplicate"},
        {"422 Unprocessable Entity", "key-reused"},
        {"409 Conflict", "already-made"},
+       {"504 Gateway Timeout", "other-headers"},
        {"504 Gateway Timeout", "in-doubt"},
        {"502 Bad Gateway", "too-large"}}};
   const auto [status, name] = kErrors.at(static_cast<size_t>(error));

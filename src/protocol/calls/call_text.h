@@ -29,6 +29,8 @@ uint64_t digest_of(const std::string& outlet, const CallRequest& request);
 uint64_t digest_after_redirect(const std::string& outlet, CallRequest request, std::string_view response);
 std::optional<size_t> find_location(std::string_view response);  // Where that field's value begins.
 
+inline constexpr uint32_t kUnauthorized = 401;
+
 // One that asks for the same request at another place.
 inline bool is_redirect(uint32_t status) { return status == 307 || status == 308; }
 // Whether a response with this status shows that its own attempt had no effect.
@@ -46,6 +48,7 @@ enum class CallError : uint8_t {
   duplicate,
   key_reused,
   already_made,
+  other_headers,
   // The call is in doubt, if it is a payment.
   in_doubt,
   too_large,

@@ -4,7 +4,7 @@
 // - A holder begins an attempt only once a checkpoint is committed that names it as the call's last sender.
 //   A call that is repeatable needs no sender, but waits for its checkpoint all the same.
 // - Once an attempt may have arrived, another is made only with the same key, in the first half of its life,
-//   or to the same VM under the same number.
+//   or to the same VM under the same number. It speaks for the same account.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
 // - A call that has an effect stays in the book, with any unread response, while it is open, in doubt or
 //   owed.
@@ -121,9 +121,11 @@ class Calls {
     Time due = kLongAgo;
     Time since;
     bool report_came = false;
-    bool lacks_room = false;  // It is here only until the pages have shown whether its key is known.
-    bool maybe_sent = false;  // By this holder.
-    Duration wait{};          // Before the latest try.
+    bool lacks_room = false;     // It is here only until the pages have shown whether its key is known.
+    bool maybe_sent = false;     // By this holder.
+    Duration wait{};             // Before the latest try.
+    Time not_before = kLongAgo;  // As the service has asked.
+    uint32_t uncommitted_renewals = 0;  // Of its request, which may not leave meanwhile.
     std::shared_ptr<Flight> flight;
     Attempt last;
     uint32_t last_status = 0;              // A success stays.
@@ -187,7 +189,9 @@ class Calls {
   static std::string already_made(const Call& first);
   std::string difference_from(const Call& first, const Call& call, const CallRequest& request) const;
   void reuse_key(Call first, Call call, const CallRequest& request, GuestCall news);
-  bool fetch(Call& call, const Call& first) const;  // Makes it a resend of the first, if that is safe.
+  // Makes it a resend of the first, if that is safe.
+  bool fetch(Call& call, const Call& first, const CallRequest& request) const;
+  void renew(const Call& first, const CallRequest& retry, const std::string& text);
   void join(Call first, const GuestCall& repeat);
   void deliver_stored(const Call& call, const Caller& caller);
   bool check_key(CallId id);
@@ -208,6 +212,7 @@ class Calls {
   void begin(const Call& call);
   void await_commit(CallId id);
   void schedule(CallId id, Time due);
+  void hasten(CallId id);
   void close(CallId id);
   void claim(Call& call);
   void give_up_claim(Call call);
@@ -216,6 +221,7 @@ class Calls {
   bool has_its_turn(const Call& call);
   void dial(CallId id, CallOutlet& outlet);
   std::string why_no_resend(const Call& call, const CallOutlet* outlet) const;
+  bool has_dead_credentials(const Call& call) const;
   void send(const Call& call, CallOutlet& outlet);
   void on_attempt(CallId id, Attempt attempt);
   void pause_after_failure(const Call& call, const Attempt& attempt);
@@ -264,6 +270,7 @@ class Calls {
   std::map<CallId, Open> open_;
   std::set<std::pair<Time, CallId>> due_;
   std::vector<CallId> uncut_;
+  std::vector<CallId> renewed_uncut_;
   std::set<CallId> unchecked_;  // The pages have yet to show that their keys are free.
   std::deque<std::pair<CallId, Caller>> awaiting_pages_;  // For their responses.
   std::map<uint64_t, Offer> offers_;                      // By ticket.

@@ -15,11 +15,6 @@ std::string fate_of(const Call& call) {
   return call.effect == Effect::none ? "was not sent" : "was sent, as an operator has found";
 }
 
-std::string key_reused(const Call& first, std::string_view difference) {
-  return fmt::format("the first call with this key had {}, and it {}. Give each call a key of its own",
-                     difference, fate_of(first));
-}
-
 // A client that has followed a redirect begins again at the first place when it retries.
 bool led_to(const Call& first, const Call& call) {
   return first.print.origin != 0 && first.print.origin == origin_of(call.digest) &&
@@ -28,6 +23,25 @@ bool led_to(const Call& first, const Call& call) {
 
 bool follows(const Call& first, const Call& call) {
   return first.print.follow_up == call.digest && first.digest != call.digest;
+}
+
+bool is_same_but_for_headers(const Call& first, const Call& call) {
+  return first.digest == call.digest || led_to(first, call) || follows(first, call);
+}
+
+// Any header can carry a credential, so one that differs only there may be a retry with a new token. A
+// program would book a 4xx as the refusal of a payment that has been made, or is yet to be.
+std::pair<CallError, std::string> mismatch(const Call& first, const Call& call, std::string_view difference) {
+  const std::string fact =
+      fmt::format("the first call with this key had {}, and it {}", difference, fate_of(first));
+  if (!is_same_but_for_headers(first, call))
+    return {CallError::key_reused, fact + ". Give each call a key of its own"};
+  return {
+      CallError::other_headers,
+      fact +
+          ". This request was not sent, but that call may have run. If this is its retry, name the header "
+          "in the outlet's varying_headers, or in its renewed_headers if all its values mean one "
+          "account. If not, give each call a key of its own"};
 }
 
 // A holder of 0.5.0 took a 5xx for an outcome. Nothing bounds the age of such a call's key, so it is not
@@ -53,8 +67,7 @@ std::string Calls::already_made(const Call& first) {
 }
 
 std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
-  return difference(first.print, first.digest == call.digest || led_to(first, call) || follows(first, call),
-                    request, terms_of(call.outlet));
+  return difference(first.print, is_same_but_for_headers(first, call), request, terms_of(call.outlet));
 }
 
 void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCall news) {
@@ -74,12 +87,19 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
       is_redirected ||
       (first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500));
   const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || has_sufficed);
+  // Other credentials may be the very cure for a refusal, so that need not have been read.
+  const bool mends =
+      !difference.empty() && is_over && first.effect == Effect::none && first.digest == call.digest;
   if (!difference.empty()) {
     const bool is_free = was_refused ? is_redirected || !debts_.is_listed(first.debt, true)
                                      : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
-    if (!is_free) return refuse(news, CallError::key_reused, key_reused(first, difference));
-  } else if (!was_refused &&
-             !(is_over && first.debt == 0 && book_.response(first.id).empty() && fetch(call, first))) {
+    if (!is_free && !mends) {
+      const auto [error, why] = mismatch(first, call, difference);
+      return refuse(news, error, why);
+    }
+  } else if (!was_refused && !(is_over && first.debt == 0 && book_.response(first.id).empty() &&
+                               fetch(call, first, request))) {
+    if (first.digest == call.digest) renew(first, request, news.request);
     return join(std::move(first), news);
   }
   if (const std::string why = why_no_room(call); !why.empty())
@@ -89,7 +109,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   if (call.digest == first.digest) call.print.follow_up = first.print.follow_up;
   // Its answer replaces the first one's, but under an id of its own: somebody may have been shown the
   // refusal, and may yet acknowledge that.
-  if (difference.empty() || is_redirected) {
+  if (difference.empty() || is_redirected || mends) {
     call.key_in_pages = first.key_in_pages;
     call.callers.front().replaces = std::exchange(first.ticket, 0);
     first.unattended = false;
@@ -102,9 +122,10 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
 }
 
 // A service with keys gives a resend the response that Keel has dropped, while it surely knows the key.
-bool Calls::fetch(Call& call, const Call& first) const {
+bool Calls::fetch(Call& call, const Call& first, const CallRequest& request) const {
   if (call.key_header.empty() || first.status == 0 || !clock_.is_set() ||
-      first.clock_series != series_of(call) || first.digest != call.digest)
+      first.clock_series != series_of(call) || first.digest != call.digest ||
+      !has_same_account(first.print, request, terms_of(call.outlet)))
     return false;
   Call resend = call;
   resend.effect = Effect::ran;
@@ -117,6 +138,19 @@ bool Calls::fetch(Call& call, const Call& first) const {
   if (context_.now() >= resend_deadline(resend)) return false;
   call = std::move(resend);
   return true;
+}
+
+// A signature may cover the credentials, so all the retry's headers take the place of the first ones.
+void Calls::renew(const Call& first, const CallRequest& retry, const std::string& text) {
+  const CallTerms& terms = terms_of(first.outlet);
+  const auto open = open_.find(first.id);
+  if (terms.renewed_headers.empty() || open == open_.end() || open->second.state == Open::State::answered ||
+      !renews(parse_call(book_.request(first.id)).value_or(retry), retry, terms))
+    return;
+  book_.put(first, text, std::nullopt);
+  open->second.wait = {};
+  ++open->second.uncommitted_renewals;
+  renewed_uncut_.push_back(first.id);
 }
 
 void Calls::join(Call first, const GuestCall& repeat) {
@@ -190,12 +224,13 @@ bool Calls::check_key(CallId id) {
     if (!no_room.empty()) end_unsent(std::move(call), CallError::not_sent, no_room);
     return true;
   }
-  const std::string difference =
-      difference_from(*first, call, parse_call(book_.request(id)).value_or(CallRequest{}));
+  const CallRequest request = parse_call(book_.request(id)).value_or(CallRequest{});
+  const std::string difference = difference_from(*first, call, request);
   if (!difference.empty()) {
     call.effect = Effect::none;
-    end_unsent(std::move(call), CallError::key_reused, key_reused(*first, difference));
-  } else if (no_room.empty() && fetch(call, *first)) {
+    const auto [error, why] = mismatch(*first, call, difference);
+    end_unsent(std::move(call), error, why);
+  } else if (no_room.empty() && fetch(call, *first, request)) {
     call.key_in_pages = true;
     book_.put(std::move(call));
   } else {

@@ -83,6 +83,12 @@ void Calls::schedule(CallId id, Time due) {
   due_.emplace(due, id);
 }
 
+// What it waits for has been mended.
+void Calls::hasten(CallId id) {
+  const Open& open = open_.at(id);
+  if (open.state == Open::State::due) schedule(id, std::min(open.due, open.not_before));
+}
+
 void Calls::close(CallId id) {
   const auto closed = open_.extract(id);
   if (!closed) return;
@@ -100,15 +106,20 @@ void Calls::close(CallId id) {
 }
 
 std::function<void()> Calls::release() {
-  if (uncut_.empty() && ended_uncut_.empty() && uncommitted_uncut_ == 0 && storing_uncut_ == 0)
+  if (uncut_.empty() && renewed_uncut_.empty() && ended_uncut_.empty() && uncommitted_uncut_ == 0 &&
+      storing_uncut_ == 0)
     return nullptr;
-  return [this, cut = std::exchange(uncut_, {}), ended = std::exchange(ended_uncut_, {}),
-          reports = std::exchange(uncommitted_uncut_, 0), stored = std::exchange(storing_uncut_, 0)] {
+  return [this, cut = std::exchange(uncut_, {}), renewed = std::exchange(renewed_uncut_, {}),
+          ended = std::exchange(ended_uncut_, {}), reports = std::exchange(uncommitted_uncut_, 0),
+          stored = std::exchange(storing_uncut_, 0)] {
     storing_ -= stored;
     uncommitted_.erase(uncommitted_.begin(), uncommitted_.begin() + static_cast<ptrdiff_t>(reports));
     for (const auto& [lane, id] : ended) lanes_.remove(lane, id);
     for (const CallId id : cut) {
       if (open_.contains(id) && open_.at(id).state == Open::State::uncommitted) schedule(id, kLongAgo);
+    }
+    for (const CallId id : renewed) {
+      if (open_.contains(id) && --open_.at(id).uncommitted_renewals == 0) hasten(id);
     }
   };
 }
@@ -166,6 +177,7 @@ void Calls::step(const Call& call) {
   const Time now = context_.now();
   if (const std::optional<Time> until = awaits_report_until(call)) return schedule(id, *until);
   if (unchecked_.contains(id)) return schedule(id, now + 1ns);
+  if (open_.at(id).uncommitted_renewals > 0) return schedule(id, now + timing::kRetry);
 
   CallOutlet* outlet = context_.ports.outlets.for_calls(call.outlet);
   const bool is_resend = call.needs_sender() && may_have_arrived(call);
@@ -233,7 +245,19 @@ std::string Calls::why_no_resend(const Call& call, const CallOutlet* outlet) con
   if (call.is_single_use) return "only the program may repeat this token request";
   if (call.key_header.empty()) return "the outlet has no keys";
   if (!CallField{terms.key_header}.is(call.key_header)) return "the outlet no longer takes its key";
+  if (has_dead_credentials(call)) {
+    return "its credentials are the program's own, which Keel cannot renew. To have resends take those of a "
+           "retry, name their header in the outlet's renewed_headers";
+  }
   return context_.now() >= resend_deadline(call) ? "half of its key's lifetime has passed" : "";
+}
+
+bool Calls::has_dead_credentials(const Call& call) const {
+  const Attempt& last = open_.at(call.id).last;
+  const CallTerms& terms = terms_of(call.outlet);
+  return last.delivery == Delivery::answered && last.status == kUnauthorized &&
+         terms.renewed_headers.empty() &&
+         has_own_credentials(parse_call(book_.request(call.id)).value_or(CallRequest{}), terms);
 }
 
 void Calls::send(const Call& call, CallOutlet& outlet) {
@@ -338,7 +362,7 @@ void Calls::try_again(const Call& call) {
     book_.put(std::move(noted));
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
-  if (!has_left && last.why.empty()) return schedule(id, now);
+  if ((!has_left && last.why.empty()) || has_dead_credentials(call)) return schedule(id, now);
   if (call.needs_sender() && call.key_header.empty() && !call.is_to_vm()) {
     if (open.maybe_sent) {
       if (call.has_effect) pause_after_failure(call, last);
@@ -354,7 +378,8 @@ void Calls::try_again(const Call& call) {
                          has_left && !call.is_to_vm() ? kLongestResend : kLongestRedial);
   // Calls that failed together do not come back together.
   const Duration spread = Duration(context_.ports.clock.random() % (open.wait / 4).count());
-  Time due = now + std::max(open.wait, last.retry_after) + spread;
+  open.not_before = now + last.retry_after;
+  Time due = std::max(now + open.wait, open.not_before) + spread;
   if (call.has_effect && clock_.is_set() && may_have_arrived(call))
     due = std::min(due, resend_deadline(call));
   schedule(id, due);

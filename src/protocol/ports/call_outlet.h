@@ -38,6 +38,8 @@ struct CallTerms {
       no_effect_statuses;  // Besides 4xx, 307 and 308, those of an attempt that did nothing.
   std::vector<std::string> varying_headers;  // Besides the usual ones, those in which a retry may differ.
   std::vector<std::string> repeatable;       // As "METHOD PATH", the requests that have no effect.
+  std::vector<std::string> renewed_headers;  // They vary too, and all their values mean one account.
+  std::vector<std::string> own_headers;      // The outlet sets these, so the program's are never sent.
 
   bool operator==(const CallTerms&) const = default;
 };
