@@ -18,8 +18,9 @@ KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
             (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane), (400, effect),
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
-            (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry), (410, key_in_pages),
-            (411, lacks_senders), (412, pause), (430, is_outcome), (640, is_single_use));
+            (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry),
+            (411, lacks_senders), (412, pause), (430, is_outcome), (640, is_single_use),
+            (641, callee_generation));  // 410 said that its key was in pages.
 
 namespace {
 
@@ -213,8 +214,7 @@ void CallBook::trim(const std::optional<Overflow>& overflow) {
                                       {&index_.remembered, limits::kRememberedCalls}}) {
     while (settled->size() > most) {
       const Call& oldest = *find(settled->begin()->second);
-      if (overflow && oldest.effect != Effect::none && !oldest.key_in_pages && !overflow->keep_key(oldest))
-        break;
+      if (overflow && oldest.effect != Effect::none && !overflow->keep_key(oldest)) break;
       erase(oldest.id);
     }
   }

@@ -47,7 +47,8 @@ struct Call {
   std::string callee;  // The name of the VM that it is for, if its outlet is of that kind (vm_calls.h).
   VmId callee_id;      // 0 until it is bound to one.
   uint32_t lane = 0;
-  std::string original;  // In a copy, the VM that made the call, and that its callee knows it by.
+  Generation callee_generation;  // That VM had at least this one before any attempt.
+  std::string original;          // In a copy, the VM that made the call, and that its callee knows it by.
   VmId original_id;
 
   std::vector<CallSender> senders;  // Only the last may still begin an attempt.
@@ -77,7 +78,6 @@ struct Call {
   // Once it is settled.
   uint64_t settled = 0;   // Rises with each such call.
   Duration key_expiry{};  // By the clock of CallPages.
-  bool key_in_pages = false;
 
   bool is_to_vm() const { return !callee.empty(); }
   // Whether each attempt must be known to later holders. Another VM tells a repeat by its number.

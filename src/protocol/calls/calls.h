@@ -247,6 +247,7 @@ class Calls {
   void submit(const Call& call);
   void on_reply(const Call& call, ServiceReply reply);
   void on_refusal(const Call& call, const Error& error);
+  void on_not_run(const Call& call, std::string why);
   void wait_for_callee(CallId id, Delivery delivery, const Error& error);
   void follow_name(Call call, VmId present);
   void end_with(const Call& call, CallError error, std::string_view what_callee_did);

@@ -110,7 +110,6 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   // Its answer replaces the first one's, but under an id of its own: somebody may have been shown the
   // refusal, and may yet acknowledge that.
   if (difference.empty() || is_redirected || mends) {
-    call.key_in_pages = first.key_in_pages;
     call.callers.front().replaces = std::exchange(first.ticket, 0);
     first.unattended = false;
     first.consumed = true;
@@ -134,7 +133,6 @@ bool Calls::fetch(Call& call, const Call& first, const CallRequest& request) con
   resend.maybe_sent = true;
   resend.first_allowed = first.first_allowed;
   resend.clock_series = first.clock_series;
-  resend.key_expiry = first.key_expiry;
   if (context_.now() >= resend_deadline(resend)) return false;
   call = std::move(resend);
   return true;
@@ -231,18 +229,15 @@ bool Calls::check_key(CallId id) {
     const auto [error, why] = mismatch(*first, call, difference);
     end_unsent(std::move(call), error, why);
   } else if (no_room.empty() && fetch(call, *first, request)) {
-    call.key_in_pages = true;
     book_.put(std::move(call));
   } else {
     call.effect = Effect::ran;
     call.status = first->status;
     // It stands for the first one while it is owed, so that further retries join it.
-    call.key_in_pages = true;
     call.digest = first->digest;
     call.print = first->print;
     call.first_allowed = first->first_allowed;
     call.clock_series = first->clock_series;
-    call.key_expiry = first->key_expiry;
     end_unsent(std::move(call), CallError::already_made, already_made(*first));
   }
   return true;
@@ -257,7 +252,8 @@ void Calls::file_answered(Call call, std::optional<std::string> response) {
   if (call.callers.empty() && !is_owed(call)) {
     if (!call.key_is_programs || (call.effect == Effect::none && !call.is_in_redirect()))
       return book_.erase(call.id);
-    if (call.key_expiry == 0s) call.key_expiry = pages_->expiry_from_now(call);
+    // A retry makes it owed again, and the key's lifetime counts from the last time that it was.
+    if (call.debt != 0 || call.key_expiry == 0s) call.key_expiry = pages_->expiry_from_now(call);
     call.ticket = call.debt = call.paged_bytes = 0;
     call.unattended = false;
     call.consumed = true;

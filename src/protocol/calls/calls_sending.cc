@@ -151,6 +151,9 @@ void Calls::claim(Call& call) {
     call.first_allowed = clock_.stamp();
     call.clock_series = series_of(call);
   }
+  if (const VmRecord* callee =
+          call.is_to_vm() && !call.maybe_sent ? context_.directory.find(call.callee) : nullptr)
+    call.callee_generation = callee->id == call.callee_id ? callee->generation : Generation{};
   // One answer of a host shows that all its generations have ceased to send. And a daemon that can report for
   // the oldest of them has lived through the others.
   const auto is_here = [this](const CallSender& sender) { return sender.host == context_.self(); };

@@ -90,8 +90,8 @@ void Calls::submit(const Call& call) {
   ask_callee(id, std::move(submission),
              [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
                if (reply == kNoMemoryInRing) {
-                 return end_with(
-                     *book_.find(id), CallError::not_sent,
+                 return on_not_run(
+                     *book_.find(id),
                      "has no memory for it, and all its requests are waiting for calls that lead back there");
                }
                reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
@@ -112,7 +112,7 @@ void Calls::on_reply(const Call& call, ServiceReply reply) {
       return;
     }
     case ServiceReply::Kind::not_run:
-      return end_with(call, CallError::not_sent, "needs a restart before it can take calls");
+      return on_not_run(call, "needs a restart before it can take calls");
     case ServiceReply::Kind::too_large:
       open_.at(call.id).effect = Effect::ran;
       return end_with(call, CallError::too_large, "answered, but its response is over the limit");
@@ -149,12 +149,31 @@ void Calls::on_refusal(const Call& call, const Error& error) {
       return end_with(call, CallError::in_doubt, "no longer knows whether it ran");
     case Errc::invalid:
       // An earlier attempt could yet meet a later program, which has a port.
-      if (!may_have_arrived(call)) return end_with(call, CallError::not_sent, "has no HTTP port");
+      if (!may_have_arrived(call)) return on_not_run(call, "has no HTTP port");
       break;
     default:
       break;
   }
   wait_for_callee(id, error.code == Errc::unknown ? Delivery::unknown : Delivery::unsent, error);
+}
+
+// A forced recovery can make a VM forget that it ran a call, and even one attempt may reach it both before
+// and after that. So its word is proof only while it has the generation that it had at first.
+void Calls::on_not_run(const Call& call, std::string why) {
+  if (!call.has_effect) return end_with(call, CallError::not_sent, why);
+  const CallId id = call.id;
+  context_.directory.read(
+      call.callee, [this, id, why = std::move(why),
+                    flight = std::weak_ptr(open_.at(id).flight)](const Result<VmRecord>& callee) {
+        if (flight.expired()) return;
+        if (!callee && callee.error().code != Errc::not_found)
+          return wait_for_callee(id, Delivery::unknown, callee.error());
+        const Call& now = *book_.find(id);
+        if (callee && callee->id == now.callee_id && callee->generation == now.callee_generation)
+          return end_with(now, CallError::not_sent, why);
+        end_with(now, CallError::in_doubt,
+                 why + ". It has changed its primary since, and may have run it before");
+      });
 }
 
 void Calls::wait_for_callee(CallId id, Delivery delivery, const Error& error) {

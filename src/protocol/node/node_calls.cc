@@ -1,8 +1,8 @@
 // Listing and resolving a VM's calls. Nothing fences an earlier holder at an HTTP outlet: one that froze just
 // before its write may send the call whenever it wakes. So "not sent" needs a word from each that might.
 //
-// It also needs proof that Keel has missed no sign that the call ran: each sender's report, or a called VM's
-// word that its program never had the call. Only an operator who says so can do without that.
+// It also needs proof that Keel has missed no sign that the call ran: each sender's report. A call to another
+// VM never has that. Only an operator who says so can do without it.
 #include "protocol/calls/calls.h"
 #include "protocol/node/parts.h"
 #include "protocol/wire/reasons.h"
@@ -55,19 +55,16 @@ Result<> check_reports(const Call& call) {
   return unproven(call, fmt::format("{} may have had its answer, and can no longer say", silent->host));
 }
 
-// Another VM of the callee's name knows nothing of what that one ran.
-void check_unheard_of(Directory& directory, const Call& call, const Callback<>& done) {
-  read_present_id(directory, call.original, [&directory, call, done](const Result<VmId>& original) {
+// A forced recovery or a restore can make a VM forget what it ran.
+void check_not_run(Directory& directory, const Call& call, const Callback<>& done) {
+  read_present_id(directory, call.original, [call, done](const Result<VmId>& original) {
     if (!original) return done(pass_on(original));
     if (*original == call.original_id) {
       return done(fail(Errc::conflict, reason::kMayStillSend, "its original, {}, may still send this call",
                        call.original));
     }
-    read_present_id(directory, call.callee, [call, done](const Result<VmId>& callee) {
-      if (!callee) return done(pass_on(callee));
-      if (*callee == call.callee_id) return done({});
-      done(unproven(call, fmt::format("it may have gone to an earlier VM named {}", call.callee)));
-    });
+    done(unproven(call,
+                  fmt::format("the VM {} knows of no run of it, but may have forgotten one", call.callee)));
   });
 }
 
@@ -96,9 +93,8 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
         return done(unproven(
             call, fmt::format("the VM {} took it, and gave no response that says what it did", call.callee)));
       case CallAtCallee::refused:
-        return done({});
       case CallAtCallee::unheard_of:
-        return check_unheard_of(context.directory, call, done);
+        return check_not_run(context.directory, call, done);
     }
   };
   context.submit(copys_question(call), answered, nullptr);
