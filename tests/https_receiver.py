@@ -53,10 +53,12 @@ class Handler(BaseHTTPRequestHandler):
     answer = None
 
     def serve(self):
-        request = SimpleNamespace(method=self.command, headers=self.headers, peer=self.client_address,
+        certificate = self.connection.getpeercert()
+        request = SimpleNamespace(method=self.command, path=self.path, headers=self.headers,
+                                  peer=self.client_address, subject=certificate and certificate["subject"][0][0][1],
                                   body=self.rfile.read(int(self.headers.get("Content-Length", 0))))
         script = self.server.scripts[self.path]
-        step = script.pop(0) if script else response()
+        step = script.pop(0) if script else self.server.unscripted
         self.server.arrivals[self.path].append(request)
         answer = self.answer = step(request) if callable(step) else step
         self.wfile.write(answer)
@@ -83,6 +85,9 @@ class Receiver(ThreadingHTTPServer):
     def __exit__(self, *_):
         self.shutdown()
         self.server_close()
+
+    def unscripted(self, _request):
+        return response()
 
     def finish_request(self, request, address):
         try:

@@ -54,7 +54,8 @@ def test_another_request_with_a_used_key_is_refused_and_erases_nothing(relay):
                                      (place, "pay", {"Account": "2"}, "Account"),
                                      (place, "pay", {"Value-Date": "Monday"}, "Value-Date")):
         got = relay.call(where, body=body, headers=headers | more)
-        assert got.verdict == (422, "key-reused") and named in got.body and "201" in got.body
+        assert got.verdict == ((504, "other-headers") if more else (422, "key-reused"))
+        assert named in got.body and "201" in got.body
     varying = dict.fromkeys(["Date", "Traceparent", "X-Request-Id", "X-JWS-Signature", "X-Retry"], "new")
     assert relay.call(place, headers=headers | varying | {"Authorization": "never sent"}).body == "first"
     assert (len(place.arrivals), other.arrivals) == (1, [])
@@ -139,7 +140,7 @@ def test_a_signers_account_counts_but_not_its_signature_or_a_balancers_cookie(c,
     got = [relay.call(place, headers={"Idempotency-Key": "k", "Cookie": f"session={session}; AWSALB={n}",
                                       "Authorization": f'Signature keyId="{who}",signature="{n}"'}).status
            for n, (who, session) in enumerate([("a", 1), ("a", 1), ("b", 1), ("a", 2)])]
-    assert (got, len(place.arrivals)) == ([201, 201, 422, 422], 1)
+    assert (got, len(place.arrivals)) == ([201, 201, 504, 504], 1)
     keel(c, "vm", "delete", relay.name, "--accept-loss")
 
 
@@ -166,7 +167,7 @@ def test_a_retry_of_a_redirected_call_gets_the_outcome_at_its_last_place(relay, 
     relay.restart()
     assert [relay.call(place, key="k", follows=True).body for place in (old, new)] == ["first"] * 2
     assert relay.call(old, key="k", body="other").verdict == (422, "key-reused")
-    assert relay.call(old, headers={"Idempotency-Key": "k", "Account": "2"}).verdict == (422, "key-reused")
+    assert relay.call(old, headers={"Idempotency-Key": "k", "Account": "2"}).verdict == (504, "other-headers")
     assert (len(old.arrivals), len(new.arrivals)) == (2, 2)
 
 
@@ -259,7 +260,7 @@ def test_a_retry_is_known_after_the_headers_that_vary_have_changed(c, receiver, 
     reconfigure(c)
     got = [relay.call(place, headers=headers | new).status
            for new in ({}, {"X-After": "2"}, {"X-Before": "2"})]
-    assert (got, len(place.arrivals)) == ([201, 201, 422], 1)
+    assert (got, len(place.arrivals)) == ([201, 201, 504], 1)
     keel(c, "vm", "delete", relay.name, "--accept-loss")
 
 

@@ -1,6 +1,7 @@
 """What a program gets of a receiver's response, and what an operator may then say of the call."""
 
 import gzip
+import json
 import ssl
 import subprocess
 import zlib
@@ -126,6 +127,20 @@ def test_a_copy_asks_the_callee_about_its_originals_call(c, pair, tmp_path):
     assert "may still run it" in resolve_as_not_sent(c, pair.caller.name).stderr
 
 
+def test_a_callee_that_knows_nothing_of_a_copys_call_gives_no_proof(c, pair, tmp_path):
+    assert pair.call("/?tag=first").status == 200
+    c.keel("vm", "stop", pair.callee.name)
+    request = f"POST /swaps/{pair.outlet}/ HTTP/1.1\r\nContent-Length: 3\r\n\r\npay"
+    pair.caller.json(json.dumps({"raw": True, "body": request}).encode())
+    wait_for(lambda: any("stopped" in call["why"] for call in pair.caller.calls()), "the call to wait")
+    c.keel("vm", "export", pair.caller.name, tmp_path / "export")
+    c.keel("vm", "delete", pair.caller.name, accept_loss=True)
+    c.keel("vm", "start", pair.callee.name)
+    pair.caller.name += "-copy"
+    keel(c, "vm", "import", pair.caller.name, tmp_path / "export")
+    check_needs_the_operators_word(c, pair.caller.name)
+
+
 def test_a_call_waits_while_its_certificate_is_revoked(c, program, tmp_path):
     (tmp_path / "index").touch()
     (tmp_path / "ca.cnf").write_text("[ca]\ndefault_ca=d\n[d]\ndatabase=index\ndefault_md=sha256\n"
@@ -153,6 +168,20 @@ def test_a_call_waits_while_its_certificate_is_revoked(c, program, tmp_path):
 def test_another_vms_redirect_leads_back_through_its_outlet(pair):
     got = pair.call("/?raw=" + response(303, b"", "Location: /receipts/1").hex())
     assert got.headers["Location"][0].endswith(f"/swaps/{pair.outlet}/receipts/1")
+
+
+@pytest.mark.parametrize("status", [201, 202])
+def test_any_responses_location_leads_back_through_its_outlet(relay, pair, status):
+    answer = response(status, b"", "Location: /v1/payments/1")
+    assert relay.call(relay.place(answer)).headers["Location"][0].endswith("/swaps/plain/payments/1")
+    assert pair.call("/?raw=" + answer.hex()).headers["Location"][0].endswith(f"/{pair.outlet}/v1/payments/1")
+
+
+@pytest.mark.parametrize("answer", [response(200, b"", *[f"Set-Cookie: c{n}={'x' * 3000}" for n in range(6)]),
+                                    b"SSH-2.0\r\n\r\n"], ids=["large-head", "no-http"])
+def test_a_read_whose_response_cannot_be_read_is_not_sent_for_ever(relay, answer):
+    place = relay.place(answer)
+    assert (relay.call(place, "GET", "").verdict, len(place.arrivals)) == ((502, "too-large"), 1)
 
 
 def test_a_copys_call_counts_as_sent_once_its_callee_has_forgotten_it(c, pair, tmp_path):

@@ -13,7 +13,8 @@ set_target_properties(inbox-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_
 
 keel_test(sim_test
   SOURCES trial_test.cc scenarios/scenario.cc scenarios/burst_test.cc scenarios/catch_up_test.cc
-          scenarios/call_cycles_test.cc scenarios/call_keys_test.cc scenarios/call_outcomes_test.cc
+          scenarios/call_credentials_test.cc scenarios/call_cycles_test.cc scenarios/call_giving_up_test.cc
+          scenarios/call_keys_test.cc scenarios/call_outcomes_test.cc
           scenarios/calls_test.cc scenarios/vm_calls_test.cc scenarios/damage_test.cc scenarios/keys_test.cc
           scenarios/fencing_test.cc scenarios/lease_test.cc scenarios/lives_test.cc scenarios/log_test.cc scenarios/move_test.cc
           scenarios/convoy_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc

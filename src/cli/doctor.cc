@@ -21,6 +21,7 @@
 #include "net/timer.h"
 #include "net/tls_dial.h"
 #include "os/descriptor.h"
+#include "outlet/token_source.h"
 #include "storage/directory.h"
 #include "vm/machines.h"
 
@@ -216,7 +217,7 @@ Finding check_outlet(const HostConfig& config, const std::string& name, const Tl
                "Check the outlet's addresses, and that it and this host trust each other's certificates");
 }
 
-// It sends no request, since any could have an effect.
+// It sends no request but for a token, since any other could have an effect.
 Finding check_outlet(const HostConfig& config, const HttpOutletConfig& outlet) {
   const Result<HttpsService> service = HttpsService::load(outlet);
   if (!service) return {Verdict::failed, service.error().message, "Check the outlet's files"};
@@ -227,8 +228,18 @@ Finding check_outlet(const HostConfig& config, const HttpOutletConfig& outlet) {
                      {outlet.address.host},
                      [&](const auto& stream) { answer = stream ? Result<>() : pass_on(stream); });
   while (!answer) context.run_one();
+  if (!*answer || !outlet.oauth) {
+    return judge(answer->has_value(), Verdict::failed,
+                 *answer ? "it takes a connection" : answer->error().message,
+                 "Check the outlet's url and ca");
+  }
+  answer.reset();
+  TokenSource tokens(context.get_executor(), *service, config.peer_address.host);
+  tokens.get([&](const Result<Token>& token) { answer = token ? Result<>() : pass_on(token); });
+  while (!answer) context.run_one();
   return judge(answer->has_value(), Verdict::failed,
-               *answer ? "it takes a connection" : answer->error().message, "Check the outlet's url and ca");
+               *answer ? "it takes a connection, and this host gets a token" : answer->error().message,
+               "Check the outlet's oauth, and that its ca has the token server's authority");
 }
 
 // It only lists, since a host may be unable to remove what it has written.

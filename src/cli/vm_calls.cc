@@ -11,6 +11,7 @@ struct Options {
   std::string vm;
   std::string resolve;
   std::string as;
+  std::optional<std::string> give_up;
   bool without_proof = false;
 };
 
@@ -46,8 +47,33 @@ std::string list_text(const Json& list) {
   return table(rows) + (notes.empty() ? "" : '\n' + notes);
 }
 
+std::string given_up_text(const Json& end) {
+  const std::string id = word(end.at("id"));
+  const std::string vm = word(end.at("vm"));
+  if (end.at("state") == "in_doubt") {
+    return fmt::format(
+        "Call {0} is sent no more, and is in doubt. Ask the service what became of it, and then run "
+        "`keel vm calls {1} --resolve {0} --as sent`, or `--as not-sent`\n",
+        id, vm);
+  }
+  if (end.at("state") == "answered")
+    return fmt::format("Call {} was not given up: it got the status {}, which stands\n", id,
+                       word(end.at("status")));
+  if (end.at("state") == "not_sent")
+    return fmt::format("Call {} was never sent, and its program gets 503. A retry is a new call\n", id);
+  return fmt::format("Call {} was no payment, and its program gets 504\n", id);
+}
+
 Result<> run(const Cli& cli, ApiClient& api, const Options& options) {
   const std::string target = vm_target(options.vm) + "/calls";
+  if (options.give_up) {
+    return api
+        .call({.method = "POST",
+               .target = target + "?give_up=" + url_escape(*options.give_up),
+               .timeout = 11min})
+        .and_then(body_json)
+        .map([&](const Json& end) { cli.print(end, given_up_text(end)); });
+  }
   if (options.as.empty())
     return api.get(target).map([&](const Json& list) { cli.print(list, list_text(list)); });
   return api
@@ -78,6 +104,11 @@ void add_vm_calls_command(Cli& cli, CLI::App& vm) {
       .add_flag("--without-proof", options->without_proof,
                 "Takes your word for `not-sent`, although Keel cannot tell how an attempt ended")
       ->needs(resolve);
+  command
+      .add_option("--give-up", options->give_up,
+                  "Sends this open call no more, and waits for its running attempt to end")
+      ->type_name("ID")
+      ->excludes(resolve);
 }
 
 }  // namespace keel::cli

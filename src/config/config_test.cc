@@ -106,6 +106,49 @@ TEST_F(ConfigTest, AnHttpOutletIsReadStrictlyAndWrittenBack) {
     EXPECT_FALSE(with(keys)) << keys;
 }
 
+TEST_F(ConfigTest, AnOutletsCredentialsAreReadStrictlyAndWrittenBack) {
+  const auto with = [&](const std::string& keys) {
+    return load(to_toml(good_) + "[outlets.x]\nkind = 'http'\nurl = 'https://bank'\n" + keys);
+  };
+  const std::string keyed = "idempotency_header = 'K'\nkey_lifetime_s = 9\n";
+  const std::string oauth = "oauth = { token_url = 'https://id:8443/token?p=1', client_id = 'me', ";
+  const HostConfig config = with(keyed + "renewed_headers = ['X-Token']\nrepeatable = ['POST /search']\n" +
+                                 oauth + "secret_file = 'secret', scope = 'a b' }")
+                                .value();
+  const HttpOutletConfig outlet = load(to_toml(config)).value().http_outlets.at("x");
+  EXPECT_EQ(outlet.terms, (CallTerms{.key_header = "K",
+                                     .key_lifetime = 9s,
+                                     .repeatable = {"POST /search"},
+                                     .renewed_headers = {"X-Token"}}));
+  const OauthConfig read = outlet.oauth.value();
+  EXPECT_EQ(read.address, (Address{"id", 8443}));
+  EXPECT_EQ(read.target + ' ' + read.client_id + ' ' + read.scope, "/token?p=1 me a b");
+  EXPECT_EQ(read.secret_file, authority_.folder() / "secret");
+  EXPECT_TRUE(with("certificate = 'c'\nkey = 'k'\n" + oauth + "scope = 'a' }"));
+  for (const auto& [keys, named] : std::vector<std::pair<std::string, std::string>>{
+           {"repeatable = ['/search']", "repeatable"},
+           {"repeatable = ['post /search']", "repeatable"},
+           {"repeatable = ['POST /search/*']", "repeatable"},
+           {"repeatable = ['POST /search?a']", "repeatable"},
+           {"repeatable = 'POST /search'", "repeatable"},
+           {"renewed_headers = ['A']", "idempotency_header"},
+           {keyed + "renewed_headers = ['k']", "renewed_headers"},
+           {"oauth = true", "oauth"},
+           {oauth + "scope = 'a' }", "oauth.secret_file"},
+           {oauth + "secret = 'hunter2' }", "oauth.secret"},
+           {oauth + "secret_file = 's', scope = 'a\"' }", "oauth.scope"},
+           {oauth + "secret_file = 's' }\nheaders = { authorization = 'hunter2' }", "set by oauth"},
+           {keyed + "final_statuses = [401]\n" + oauth + "secret_file = 's' }", "final_statuses"},
+           {"oauth = { token_url = 'https://id', client_id = '', secret_file = 's' }", "oauth.client_id"},
+           {"oauth = { token_url = 'http://id', client_id = 'a', secret_file = 's' }", "oauth.token_url"},
+           {"oauth = { token_url = 'https://a:hunter2@id', client_id = 'a', secret_file = 's' }",
+            "oauth.token_url"}}) {
+    const Result<HostConfig> refused = with(keys);
+    ASSERT_FALSE(refused) << keys;
+    EXPECT_THAT(refused.error().message, AllOf(HasSubstr(named), Not(HasSubstr("hunter2")))) << keys;
+  }
+}
+
 TEST_F(ConfigTest, AnOutletToAVmHasOnlyThatVmsName) {
   const auto with = [&](const std::string& keys) {
     return load(to_toml(good_) + "[outlets.x]\nkind = 'vm'\n" + keys);

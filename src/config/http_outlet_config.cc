@@ -12,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint16_t kHttpsPort = 443;
+constexpr size_t kLongestClientId = 255;  // Each open call has a copy.
 
 double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
@@ -22,19 +23,45 @@ Duration read_seconds(const TomlTable& in, std::string_view key, Duration least,
   return std::chrono::round<Duration>(given);
 }
 
-void read_url(const TomlTable& in, HttpOutletConfig& outlet) {
-  const auto text = in.get<std::string>("url");
+struct Url {
+  Address address;
+  std::string authority;
+  std::string target;
+};
+
+Url read_url(const TomlTable& in, std::string_view key, bool may_have_query) {
+  const auto text = in.get<std::string>(key);
   const auto url = boost::urls::parse_uri(text);
-  if (!url || url->scheme_id() != boost::urls::scheme::https || url->has_userinfo() || url->has_query() ||
-      url->has_fragment())
-    return in.reject("url", "must be https://HOST, perhaps with a port and a path, and with nothing else");
-  outlet.authority = url->encoded_host_and_port();
+  if (!url || url->scheme_id() != boost::urls::scheme::https || url->has_userinfo() ||
+      (url->has_query() && !may_have_query) || url->has_fragment()) {
+    in.reject(key, "must be https://HOST, perhaps with a port and a path, and with nothing else");
+    return {};
+  }
+  const std::string authority(url->encoded_host_and_port());
   const Result<Address> address =
-      parse_address(url->has_port() ? outlet.authority : fmt::format("{}:{}", outlet.authority, kHttpsPort));
-  if (!address || address->port == 0) return in.reject("url", "has no valid host and port");
-  outlet.address = *address;
-  outlet.path = url->encoded_path();
-  if (outlet.path.ends_with('/')) outlet.path.pop_back();
+      parse_address(url->has_port() ? authority : fmt::format("{}:{}", authority, kHttpsPort));
+  if (!address || address->port == 0) in.reject(key, "has no valid host and port");
+  return {address.value_or(Address{}), authority, std::string(url->encoded_target())};
+}
+
+// RFC 6749 gives the characters of each, in its appendix A.
+OauthConfig read_oauth(const TomlTable& in, const HttpOutletConfig& outlet) {
+  const Url url = read_url(in, "token_url", true);
+  OauthConfig oauth{url.address,
+                    url.authority,
+                    url.target,
+                    in.get<std::string>("client_id"),
+                    in.find<fs::path>("secret_file"),
+                    in.get<std::string>("scope", "")};
+  const auto is_printable = boost::is_from_range(' ', '~');
+  if (oauth.client_id.empty() || oauth.client_id.size() > kLongestClientId ||
+      !boost::all(oauth.client_id, is_printable))
+    in.reject("client_id", fmt::format("must be 1 to {} printable ASCII characters", kLongestClientId));
+  if (!boost::all(oauth.scope, is_printable && !boost::is_any_of("\"\\")))
+    in.reject("scope", "must be words of printable ASCII, with spaces between and no quotes or backslashes");
+  if (!oauth.secret_file && !outlet.certificate)
+    in.reject("secret_file", "is missing, and the outlet has no certificate to take its place");
+  return oauth;
 }
 
 bool may_be_set(const std::string& header) { return is_field_name(header) && !is_hop_field({header}); }
@@ -108,6 +135,7 @@ void read_headers(const TomlTable& in, HttpOutletConfig& outlet) {
     const auto is_same = [&](const auto& other) { return CallField{name}.is(other.name); };
     if (!may_be_set(name) || CallField{name}.is(outlet.terms.key_header))
       in.reject(name, "is no header that an outlet can set");
+    if (outlet.oauth && CallField{name}.is("Authorization")) in.reject(name, "is set by oauth");
     if (std::ranges::any_of(outlet.headers, is_same)) in.reject(name, "is given twice");
     HttpOutletConfig::Header header{name};
     if (in.is_table(name) && in.table(name).has("public")) {
@@ -131,7 +159,14 @@ HttpOutletConfig read_http_outlet(const TomlTable& in) {
                           .key = in.find<fs::path>("key"),
                           .terms = read_terms(in)};
   if (in.has("certificate") != in.has("key")) in.reject("certificate", "and key must be given together");
-  read_url(in, outlet);
+  const Url url = read_url(in, "url", false);
+  outlet.address = url.address;
+  outlet.authority = url.authority;
+  outlet.path = url.target;
+  if (outlet.path.ends_with('/')) outlet.path.pop_back();
+  if (in.has("oauth")) outlet.oauth = read_oauth(in.table("oauth"), outlet);
+  if (outlet.oauth && std::ranges::count(outlet.terms.final_statuses, kUnauthorized) > 0)
+    in.reject("final_statuses", "must not have 401, which with oauth asks for a new token");
   read_headers(in.table("headers"), outlet);
   outlet.timeout = read_seconds(in, "timeout_s", 100ms, 1h, outlet.timeout);
   outlet.idle = read_seconds(in, "idle_s", 0s, 1h, outlet.idle);
@@ -155,6 +190,13 @@ std::string to_toml(const HttpOutletConfig& outlet) {
   out += list_line("varying_headers", outlet.terms.varying_headers);
   out += list_line("renewed_headers", outlet.terms.renewed_headers);
   out += list_line("repeatable", outlet.terms.repeatable);
+  if (const std::optional<OauthConfig>& oauth = outlet.oauth) {
+    out += fmt::format("oauth.token_url = {}\noauth.client_id = {}\noauth.scope = {}\n",
+                       toml_quote("https://" + oauth->authority + oauth->target),
+                       toml_quote(oauth->client_id), toml_quote(oauth->scope));
+    if (oauth->secret_file)
+      out += fmt::format("oauth.secret_file = {}\n", toml_quote(oauth->secret_file->native()));
+  }
   for (const auto& [name, value, file, is_public] : outlet.headers) {
     out += fmt::format("headers.{} = {}\n", toml_quote(name),
                        file        ? fmt::format("{{ file = {} }}", toml_quote(file->native()))

@@ -6,6 +6,15 @@
 
 namespace keel {
 
+struct OauthConfig {
+  Address address;  // This and the next two are of `token_url`.
+  std::string authority;
+  std::string target;
+  std::string client_id;
+  std::optional<std::filesystem::path> secret_file;  // Without it, the outlet's certificate is the proof.
+  std::string scope;
+};
+
 struct HttpOutletConfig {
   struct Header {
     std::string name;
@@ -19,6 +28,7 @@ struct HttpOutletConfig {
   std::string path;
   std::optional<std::filesystem::path> ca, certificate, key;
   std::vector<Header> headers;
+  std::optional<OauthConfig> oauth;
   CallTerms terms;
   Duration timeout = 60s;
   Duration idle = 1s;

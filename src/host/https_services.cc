@@ -8,6 +8,11 @@ Result<> HttpsServices::load(const HostConfig& config) {
   for (const auto& [name, outlet] : config.http_outlets) {
     Result<HttpsService> service = HttpsService::load(outlet);
     if (service) service->outlet = name;
+    // Where a certificate is all the proof, any outlet that shows it could get a token.
+    for (const auto& [its_name, other] : config.http_outlets) {
+      if (service && other.oauth && !other.oauth->secret_file && other.certificate == outlet.certificate)
+        service->bar(*other.oauth);
+    }
     if (!service) result = reword(service.error(), "outlet {}: {}", name, service.error().message);
     if (auto usable = service ? std::make_shared<const HttpsService>(std::move(*service)) : find(name))
       loaded[name] = std::move(usable);

@@ -1,4 +1,4 @@
-// Makes calls to an HTTPS service, each on a connection of its own, which it keeps for later ones.
+// Makes calls to an HTTPS service, with the host's OAuth token if the outlet has one.
 #pragma once
 
 #include "net/executor.h"
@@ -13,7 +13,7 @@ class HttpsOutlet final : public CallOutlet {
   HttpsOutlet(Executor home, Executor away, std::string source);
   ~HttpsOutlet() override;
 
-  // For the calls from now on, which then use none of the earlier connections.
+  // For the calls from now on, which then use none of the earlier connections or tokens.
   void lead_to(std::shared_ptr<const HttpsService> service) { service_ = std::move(service); }
 
   const CallTerms& terms() const override { return service_->config.terms; }
@@ -21,13 +21,13 @@ class HttpsOutlet final : public CallOutlet {
   void ping(Callback<> done) override;
 
  private:
-  class Pool;
+  class Line;
 
   const Executor home_;
   const Executor away_;
   const std::string source_;
   std::shared_ptr<const HttpsService> service_;
-  std::vector<std::unique_ptr<Pool>> pools_;  // On `away`. All but the last only finish their calls.
+  std::vector<std::unique_ptr<Line>> lines_;  // On `away`. All but the last only finish their calls.
 };
 
 }  // namespace keel

@@ -8,6 +8,8 @@
 #include <boost/url/url.hpp>
 
 #include "config/files.h"
+#include "outlet/oauth_text.h"
+#include "protocol/calls/call_kind.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
@@ -74,6 +76,32 @@ std::string strictly(std::string_view url) {
 
 uint16_t port_of(const boost::urls::url& url) { return url.has_port() ? url.port_number() : 443; }
 
+Result<> add_oauth(HttpsService& service) {
+  const OauthConfig& oauth = *service.config.oauth;
+  std::optional<std::string> secret;
+  if (oauth.secret_file) {
+    const Result<std::string> text = read_file(*oauth.secret_file, limits::kCallHead);
+    if (!text) return pass_on(text);
+    secret = boost::trim_copy(std::string(as_typed(*text)));
+    if (secret->empty() || !is_field_value(*secret))
+      return fail(Errc::invalid, "{} must have the client's secret, on one line",
+                  oauth.secret_file->native());
+    service.credentials.push_back(*secret);
+  }
+  service.token_request = token_request(oauth, secret);
+  for (const CallField& field : service.token_request.fields) {
+    if (field.is("Authorization")) add_credentials(field, service.credentials);
+  }
+  // A request that met the close of an idle connection would fail the calls that wait for it.
+  const HttpOutletConfig server{
+      .address = oauth.address, .authority = oauth.authority, .timeout = service.config.timeout, .idle = 0s};
+  service.token_server = std::make_shared<const HttpsService>(HttpsService{server, service.tls});
+  service.config.terms.own_headers.emplace_back("Authorization");
+  service.config.terms.client_id = oauth.client_id;
+  service.bar(oauth);
+  return {};
+}
+
 }  // namespace
 
 Result<HttpsService> HttpsService::load(const HttpOutletConfig& config) {
@@ -91,12 +119,25 @@ Result<HttpsService> HttpsService::load(const HttpOutletConfig& config) {
     service.config.terms.own_headers.push_back(name);
     if (file || (!is_public && !only_describes(field))) add_credentials(field, service.credentials);
   }
+  if (const Result<> added = config.oauth ? add_oauth(service) : Result<>(); !added) return pass_on(added);
   // Nobody could find a credential in a compressed response.
-  if (!service.credentials.empty()) {
+  if (service.has_credentials()) {
     std::erase_if(service.fields, [](const CallField& field) { return field.is("Accept-Encoding"); });
     service.fields.push_back({"Accept-Encoding", "identity"});
   }
   return service;
+}
+
+void HttpsService::bar(const OauthConfig& oauth) {
+  if (oauth.address.port == config.address.port && boost::iequals(oauth.address.host, config.address.host))
+    barred_paths.push_back(plainest_path(oauth.target));
+}
+
+// A server may give tokens at other paths too, to anyone who shows the host's certificate.
+bool HttpsService::asks_for_token(const CallRequest& request) const {
+  if (request.method.empty() || (barred_paths.empty() && !config.oauth)) return false;
+  return !grant_in(request).empty() ||
+         std::ranges::count(barred_paths, plainest_path(config.path + request.target)) > 0;
 }
 
 std::string HttpsService::head_of(const CallRequest& request) const {
@@ -141,9 +182,10 @@ void HttpsService::lead_back(std::string& response, const std::string& target) c
 }
 
 // One may be a part of another, so each is looked for in the text as it came.
-void HttpsService::hide_credentials(std::string& response) const {
+void hide_credentials(std::string& response, const std::vector<std::string>& credentials) {
   const std::string original = response;
   for (const std::string& secret : credentials) {
+    if (secret.size() < kShortestCredential) continue;
     for (size_t at = original.find(secret); at != std::string::npos; at = original.find(secret, at + 1))
       response.replace(at, secret.size(), secret.size(), '*');
   }

@@ -13,15 +13,23 @@ struct HttpsService {
   static Result<HttpsService> load(const HttpOutletConfig& config);
 
   std::string head_of(const CallRequest& request) const;
-  // Makes the Location of a redirect mean to the program what it meant to the service.
+  // Makes the Location of a response mean to the program what it meant to the service.
   void lead_back(std::string& response, const std::string& target) const;
-  void hide_credentials(std::string& response) const;  // It keeps its length.
+  bool has_credentials() const { return !credentials.empty() || config.oauth; }
+  void bar(const OauthConfig& oauth);  // No program may get a token from that server through this outlet.
+  bool asks_for_token(const CallRequest& request) const;
 
   HttpOutletConfig config;
   Tls tls;
   std::vector<CallField> fields;
   std::vector<std::string> credentials;
-  std::string outlet;  // Its name.
+  std::string outlet;                                // Its name.
+  std::shared_ptr<const HttpsService> token_server;  // This and the next are for `oauth`.
+  CallRequest token_request;
+  std::vector<std::string> barred_paths;
 };
+
+void hide_credentials(std::string& response,
+                      const std::vector<std::string>& credentials);  // It keeps its length.
 
 }  // namespace keel

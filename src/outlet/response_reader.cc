@@ -102,8 +102,12 @@ struct ResponseReader::State {
     if (parser->is_header_done() && response.result_int() < 100) error = http::error::bad_status;
     if (error == http::error::body_limit)
       return {.delivery = Delivery::answered, .status = response.result_int()};
-    if (error)
-      return {Delivery::unknown, "the service's response cannot be read: " + error.message(), status};
+    if (error) {
+      return {.delivery = Delivery::unknown,
+              .why = "the service's response cannot be read: " + error.message(),
+              .status = status,
+              .is_unreadable = true};
+    }
     if (const Result<> plain = unpacks ? unpack(response) : Result<>(); !plain) {
       return {Delivery::answered,
               fmt::format("the service answered with the status {}, but its response {}", status,

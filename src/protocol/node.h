@@ -155,6 +155,7 @@ class Node {
   void owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
   void list_calls(const std::string& name, Callback<CallList> done);  // Those that are open or in doubt.
   void resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done);
+  void give_up_call(const std::string& name, CallId id, Callback<GivenUp> done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.
   void grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done);
   Result<ImageSizes> guest_sizes(VmId vm) const;

@@ -78,6 +78,48 @@ TEST_F(CallKeys, AreFreeOnceTheirLifetimeHasPassed) {
   EXPECT_EQ(applied(), 2);
 }
 
+// Whether the journal or the table has the key at the retry, and then at the end.
+class KeyOwedAgain : public CallKeys, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(InEitherPlace, KeyOwedAgain, testing::Bool());
+
+TEST_P(KeyOwedAgain, LastsAWholeLifetimeFromThen) {
+  receiver.keyed_terms.key_lifetime = 60s;
+  const CallOrder keyed{.keyed = true, .own_key = true};
+  ASSERT_EQ(told(call(keyed)), kPaid);
+  if (GetParam()) pay_others(kMoreThanTheJournalKeeps);
+  wait(40s);
+  ASSERT_EQ(told(call(keyed)), GetParam() ? kConflict : kPaid);
+  pay_others(kMoreThanTheJournalKeeps);
+  wait(40s);
+  EXPECT_EQ(told(call(keyed)), kConflict);
+  EXPECT_EQ(applied(), 1);
+}
+
+TEST_F(CallKeys, FetchAResponseAgainOnlyForTheSameAccount) {
+  receiver.keyed_terms.varying_headers = {"Authorization"};
+  receiver.keyed_terms.client_id = "first";
+  const auto pay = [&](uint32_t payment, const char* token) {
+    world.habits.call_headers = fmt::format("Authorization:{}\n", token);
+    return told(call({.payment = payment, .keyed = true, .own_key = true}));
+  };
+  for (const uint32_t payment : {1, 2, 3, 4}) ASSERT_EQ(pay(payment, "alice"), kPaid);
+  pay_others(kMoreThanTheJournalKeeps);
+  EXPECT_EQ(std::pair(pay(1, "alice"), pay(2, "bob")), std::pair(kPaid, kConflict));
+  receiver.keyed_terms.renewed_headers = {"Authorization"};
+  EXPECT_EQ(pay(3, "alice-again"), kPaid);
+  receiver.keyed_terms.client_id = "second";
+  EXPECT_EQ(pay(4, "alice"), kConflict);
+  EXPECT_EQ(std::tuple(arrivals(1), arrivals(2), arrivals(3), arrivals(4)), std::tuple(2, 1, 2, 1));
+}
+
+TEST_F(CallKeys, ARetryWithOtherHeadersGetsNo4xxFromTheTableEither) {
+  ASSERT_EQ(told(call({.own_key = true})), kPaid);
+  pay_others(kMoreThanTheJournalKeeps);
+  world.habits.call_headers = "X-Pass:new\n";
+  EXPECT_EQ(told(call({.own_key = true})), kInDoubt);
+  EXPECT_EQ(arrivals(), 1);
+}
+
 TEST_F(CallKeys, ASlowCallKeepsItsResponseAsLongAsAnyOther) {
   const uint32_t slow = slow_call({.own_key = true}, 20s);
   pay_others(kMoreThanTheJournalKeeps);

@@ -89,6 +89,42 @@ TEST_P(ResendAnswered, IsTriedAgainNoSoonerThanItWasTold) {
   EXPECT_EQ(applied(), 1);
 }
 
+TEST_F(Calling, AFailoverDoesNotCutShortAWaitThatTheServiceAskedFor) {
+  receiver.turns_away = 503;
+  receiver.retry_after = 20s;
+  const uint32_t order = call({.keyed = true});
+  wait(8s);
+  receiver.turns_away = 0;
+  A.crash();
+  EXPECT_EQ(told(call({.payment = 1, .keyed = true}, {&B, &C})), kPaid);
+  EXPECT_EQ(told(order, 15s), kPaid);
+  const auto& all = receiver.payment(0).arrivals;
+  ASSERT_EQ(all.size(), 2);
+  EXPECT_GE(all[1].at - all[0].at, 19s);
+}
+
+TEST_F(Calling, TheFirstSuccessAfterAnOutageEndsTheOthersWaits) {
+  receiver.turns_away = 503;
+  const uint32_t order = call({.keyed = true});
+  wait(60s);
+  const size_t before = arrivals();
+  ASSERT_TRUE(within(60s, [&] { return arrivals() > before; }));
+  receiver.turns_away = 0;
+  wait(kPromptly);
+  EXPECT_EQ(told(call({.payment = 1, .keyed = true})), kPaid);
+  EXPECT_EQ(told(order, 1s), kPaid);
+}
+
+TEST_F(Calling, ACallThatFailsAloneIsNotResentAtEachSuccessOfAnother) {
+  receiver.always_fails = "0";
+  call({.keyed = true});
+  for (uint32_t payment = 1; payment <= 200; ++payment) {
+    ASSERT_EQ(told(call({.payment = payment, .keyed = true})), kPaid);
+    wait(100ms);
+  }
+  EXPECT_LT(arrivals(), 15);
+}
+
 TEST_F(Calling, AStatusThatIsDeclaredFinalEndsAResend) {
   receiver.turns_away = FakeReceiver::kDeclined;
   receiver.answers_to_lose = 1;

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "protocol/calls/call_text.h"
+#include "protocol/calls/service_reply.h"
 #include "protocol/calls/vm_calls.h"
+#include "protocol/wire/reasons.h"
 #include "sim/callers.h"
 #include "sim/nemesis.h"
 #include "sim/scenarios/calling.h"
@@ -333,6 +335,39 @@ TEST_F(CallingVm, ACalleeThatIsRecoveredByForceIsHeldAndItsCallersWait) {
   EXPECT_EQ(told(later, 20s), 0);
   accept_calls(kCallee);
   EXPECT_EQ(std::pair(told(order), told(later)), std::pair(kPaid, kPaid));
+}
+
+class CalleeSaysNotRun : public CallingVm, public testing::WithParamInterface<std::string_view> {};
+INSTANTIATE_TEST_SUITE_P(EitherWay, CalleeSaysNotRun,
+                         testing::Values(kNoMemoryInRing,
+                                         "HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\n\r\n"));
+
+TEST_P(CalleeSaysNotRun, WhichIsProofHoweverOftenTheCallWasSent) {
+  world.habits.reply_to_calls = GetParam();
+  ASSERT_EQ(told(pay({.payment = 1})), kNotSent);
+  const auto lost = lose_responses();
+  const uint32_t order = pay({});
+  wait(40s);
+  lift(lost);
+  EXPECT_EQ(told(order, 20s), kNotSent);
+}
+
+TEST_P(CalleeSaysNotRun, WhichIsNoProofOnceItWasRecoveredByForce) {
+  ASSERT_EQ(told(pay({.payment = 1})), kPaid);
+  const auto lost = lose_responses();
+  const auto behind = drop(from(D) & to(C) & a<Append>());
+  const uint32_t order = pay({}, {&A});
+  ASSERT_TRUE(arrives());
+  world.habits.reply_to_calls = GetParam();
+  D.crash();
+  E.crash();
+  lift(behind);
+  force_on_c(kCallee, {&D, &E});
+  ASSERT_FALSE(arrived());
+  lift(lost);
+  accept_calls(kCallee);
+  EXPECT_EQ(told(order, 20s), kInDoubt);
+  EXPECT_TRUE(resolve(Resolution::not_sent).error().is(reason::kUnproven));
 }
 
 TEST_F(CallingVm, ACallWhoseReplyAnOperatorHasDroppedIsInDoubt) {

@@ -15,8 +15,8 @@ Attempt FakeReceiver::serve(const HostId& from, bool has_keys, const CallRequest
   const std::string key = field_of(request, keyed_terms.key_header);
   sim_.trace("receiver: {} {} from {} with key {}", request.method, request.body, from, key);
   Payment& payment = payments_[request.body];
-  payment.arrivals.push_back({sim_.now(), from, key});
-  const uint32_t status = turns_away != 0 ? turns_away : kPaid;
+  payment.arrivals.push_back({sim_.now(), from, key, request.fields});
+  const uint32_t status = request.body == always_fails ? 500 : turns_away != 0 ? turns_away : kPaid;
   if (status == kPaid && !request.only_reads()) {
     const auto known = has_keys ? keys_.find(key) : keys_.end();
     if (known != keys_.end() && known->second.first != request.body)
@@ -47,9 +47,11 @@ void ReceiverOutlet::send(CallRequest request, Permit permit, std::function<void
       process.post(receiver.latency, lose);
     });
   };
-  process_.post(sim.random.spread(50us, 5ms),
+  process_.post(receiver_.dial_takes + sim.random.spread(50us, 5ms),
                 [this, write, permit = std::move(permit), done = std::move(done)] {
                   if (!connects()) return done({Delivery::unsent, "the connection was refused"});
+                  if (receiver_.gives_no_token)
+                    return done({.delivery = Delivery::unsent, .why = "no token", .lacks_token = true});
                   if (!permit.holds(process_.now())) return done({Delivery::unsent});
                   if (receiver_.after_permit) std::exchange(receiver_.after_permit, nullptr)();
                   process_.run(write);

@@ -27,6 +27,7 @@ class FakeReceiver {
     Duration at{};
     HostId from;
     std::string key;
+    std::vector<CallField> fields;
   };
   struct Payment {
     std::vector<Arrival> arrivals;
@@ -35,18 +36,22 @@ class FakeReceiver {
 
   FakeReceiver(Simulation& sim, Audit& audit) : sim_(sim), audit_(audit) {}
 
-  const Payment& payment(uint32_t number) { return payments_[fmt::to_string(number)]; }
+  const Payment& payment(uint32_t number) { return with_body(fmt::to_string(number)); }
+  const Payment& with_body(const std::string& body) { return payments_[body]; }
 
   CallTerms keyed_terms{"Idempotency-Key", 1h, {kDeclined}};
   bool down = false;
+  bool gives_no_token = false;
   std::set<HostId> cut_off;
+  Duration dial_takes{};
   Duration latency = 1ms;  // From a request's arrival to its answer's.
   size_t response_bytes = 0;
   size_t answers_to_lose = 0;
-  double flakiness = 0;     // The share of connections that break. Their requests may arrive late, or never.
-  uint32_t turns_away = 0;  // A status that it gives before it looks at the key.
-  Duration retry_after{};   // With that one.
-  Action after_permit;      // Runs between a host's check of its permit and its write.
+  double flakiness = 0;      // The share of connections that break. Their requests may arrive late, or never.
+  uint32_t turns_away = 0;   // A status that it gives before it looks at the key.
+  Duration retry_after{};    // With that one.
+  std::string always_fails;  // The body of a request that gets 500.
+  Action after_permit;       // Runs between a host's check of its permit and its write.
 
  private:
   friend class ReceiverOutlet;

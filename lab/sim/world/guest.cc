@@ -172,6 +172,8 @@ bool Guest::note_taken(uint32_t order) {
 
 void Guest::take_call(const GuestRequest& request) {
   audit_.released(after("Epoch: ", request.body), "promise 1: a call reached another VM");
+  if (!habits_.reply_to_calls.empty())
+    return epoch_.replies.push_back({request.ticket, habits_.reply_to_calls});
   const auto how = std::bit_cast<CallOrder>(number_after("Order: ", request.body));
   const uint32_t payment = how.payment;
   if (!how.reads && !note_taken(order_for_payment(payment)))
@@ -232,9 +234,9 @@ void Guest::make_call(uint32_t order, CallOrder how) {
        : how.keyed ? 2U
                    : 1U,
        count,
-       fmt::format("{} /pay\nTrace-Epoch:{}\nTrace-Order:{}\n{}\n{}", how.reads ? "GET" : "POST", epoch_id_,
-                   how.pack(), how.own_key ? fmt::format("Idempotency-Key:own-{}\n", payment) : "",
-                   payment)});
+       fmt::format("{} /pay\nTrace-Epoch:{}\nTrace-Order:{}\n{}{}\n{}{}", how.reads ? "GET" : "POST",
+                   epoch_id_, how.pack(), how.own_key ? fmt::format("Idempotency-Key:own-{}\n", payment) : "",
+                   habits_.call_headers, habits_.call_prefix, payment)});
   if (how.gives_up) epoch_.calls.push_back({CallStep::unattended, ticket});
 }
 

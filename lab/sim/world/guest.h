@@ -47,6 +47,9 @@ struct Habits {
   uint32_t response_bytes = 0;  // That it adds to its response to another VM.
   bool never_rests = false;     // So it never says that it has consumed the outcome of a call.
   bool relays = false;          // Every call is a relay's, whose payment also counts the hops that are left.
+  std::string call_headers;     // That it adds to each call, each as "NAME:VALUE\n".
+  std::string call_prefix;      // That it puts before a call's body.
+  std::string reply_to_calls;   // If not empty, its kernel gives this to other VMs in its place.
 };
 
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;

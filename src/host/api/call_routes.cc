@@ -7,6 +7,8 @@
 namespace keel::host {
 namespace {
 
+constexpr Duration kGiveUpWait = 10min;  // For the running attempt. The call stays given up after that.
+
 Json call_json(const ListedCall& call) {
   Json headers = Json::array();
   for (const auto& [name, value] : call.request.fields) headers.push_back({{"name", name}, {"value", value}});
@@ -59,11 +61,37 @@ void resolve(const Services& services, const Exchange& original) {
   });
 }
 
+void give_up(const Services& services, const Exchange& original) {
+  const Result<CallId> id = parse_call_id(original.parameter("give_up").value_or(""));
+  if (!id) return original.refuse(id.error());
+  if (original.request().query.size() > 1)
+    return original.refuse(fail(Errc::invalid, "give_up goes with no other parameter"));
+  const auto serve = [&services, id = *id](const Exchange& exchange) {
+    const std::string& vm = exchange.names().vm;
+    const auto reply = [=](const GivenUp& end) {
+      constexpr std::array kFates{"in_doubt", "not_sent", "answered", "dropped"};
+      exchange.reply({{"vm", vm},
+                      {"id", to_string(id)},
+                      {"state", kFates.at(static_cast<size_t>(end.fate))},
+                      {"status", end.status == 0 ? Json() : Json(end.status)}});
+    };
+    services.node.give_up_call(vm, id, while_holding<GivenUp>(services, exchange.then(reply), kGiveUpWait));
+  };
+  on_holder(services, original, serve, kGiveUpWait);
+}
+
+void change(const Services& services, const Exchange& exchange) {
+  exchange.parameter("give_up") ? give_up(services, exchange) : resolve(services, exchange);
+}
+
 }  // namespace
 
 void add_call_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms/{vm}/calls", on_core(services, list)});
-  router.add({"POST", "/v1/vms/{vm}/calls", on_core(services, resolve), {"resolve", "as", "without_proof"}});
+  router.add({"POST",
+              "/v1/vms/{vm}/calls",
+              on_core(services, change),
+              {"resolve", "as", "without_proof", "give_up"}});
 }
 
 }  // namespace keel::host

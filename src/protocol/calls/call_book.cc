@@ -20,7 +20,8 @@ KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
             (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry),
             (411, lacks_senders), (412, pause), (430, is_outcome), (640, is_single_use),
-            (641, callee_generation));  // 410 said that its key was in pages.
+            (641, callee_generation), (642, client_id),
+            (643, not_before));  // 410 said that its key was in pages.
 
 namespace {
 

@@ -43,6 +43,7 @@ struct Call {
   bool key_is_programs = false;
   std::string key_header;  // This and the next are the outlet's terms as the call was made.
   Duration key_lifetime{};
+  std::string client_id;  // The outlet's, for each attempt that may have arrived.
 
   std::string callee;  // The name of the VM that it is for, if its outlet is of that kind (vm_calls.h).
   VmId callee_id;      // 0 until it is bound to one.
@@ -56,6 +57,7 @@ struct Call {
   uint32_t clock_series = 0;        // Of that clock.
   bool maybe_sent = false;          // By any but the last sender.
   bool report_follows = false;      // That one has handed the VM over, and will say how its attempt ended.
+  Duration not_before{};            // By that clock too, if the service has asked for a wait.
   Duration pause{};                 // Its outlet's, while it waits for its turn there.
   bool lacks_senders = false;       // An original, or a holder that was given up, may have sent it as well.
 

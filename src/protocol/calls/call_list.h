@@ -23,6 +23,19 @@ struct CallList {
   bool held = false;  // See call_hold.
 };
 
+// What became of an open call that an operator has given up.
+struct GivenUp {
+  enum class Fate : uint8_t {
+    in_doubt,
+    not_sent,  // No attempt can have arrived.
+    answered,  // The attempt that was running got an outcome, which stands.
+    dropped,   // It was no payment.
+  };
+
+  Fate fate = Fate::in_doubt;
+  uint32_t status = 0;  // Of that outcome.
+};
+
 // What an operator has found out from the service.
 enum class Resolution : uint8_t {
   sent,

@@ -42,6 +42,13 @@ constexpr auto kCredentialWords =
 constexpr uint32_t kLeftOutMask = (1U << CallPrint::kLeftOutBits) - 1;
 constexpr size_t kMostFieldsTried = 10;  // Each doubles the chance that sums agree by accident.
 
+// AWS's balancers also log users in, with cookies such as AWSELBAuthSessionCookie.
+bool is_balancers(const std::string& cookie) {
+  return cookie.find("auth") == std::string::npos &&
+         std::ranges::any_of(kBalancersCookies,
+                             [&](std::string_view start) { return cookie.starts_with(start); });
+}
+
 // Without the parts that are new with each try.
 std::string lasting_value(const CallField& field) {
   const bool is_cookie = field.is("Cookie");
@@ -51,10 +58,7 @@ std::string lasting_value(const CallField& field) {
   std::string lasting;
   for (const std::string& part : parts) {
     const std::string name = boost::to_lower_copy(part.substr(0, part.find('=')));
-    const bool varies =
-        is_cookie ? std::ranges::any_of(kBalancersCookies,
-                                        [&](std::string_view start) { return name.starts_with(start); })
-                  : std::ranges::count(kVaryingParameters, name) > 0;
+    const bool varies = is_cookie ? is_balancers(name) : std::ranges::count(kVaryingParameters, name) > 0;
     // After the key's id, a credential of AWS's form has the date.
     if (!varies && !part.empty())
       lasting += (name == "credential" ? part.substr(0, part.find('/')) : part) + ' ';

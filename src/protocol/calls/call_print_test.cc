@@ -23,5 +23,14 @@ TEST(CallPrint, KnowsARetryByItsSumsAloneAfterTheTermsHaveChanged) {
   EXPECT_FALSE(is_retry(with("1", "1", "2"), {"A", "B"}));
 }
 
+TEST(CallPrint, ABalancersCookieCountsOnlyIfItNamesAUser) {
+  const auto differs = [](const std::string& name) {
+    const CallPrint first = print_of({"POST", "/pay", {{"Cookie", name + "=1"}}}, {});
+    return !difference(first, true, {"POST", "/pay", {{"Cookie", name + "=2"}}}, {}).empty();
+  };
+  EXPECT_FALSE(differs("AWSELBCORS"));
+  EXPECT_TRUE(differs("AWSELBAuthSessionCookie-0"));
+}
+
 }  // namespace
 }  // namespace keel

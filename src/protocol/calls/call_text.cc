@@ -26,11 +26,17 @@ bool read_whole(std::string_view digits, Number& number, int base = 10) {
   return error == std::errc{} && end == digits.end();
 }
 
-// Some servers take a backslash for a slash, and end a segment at a semicolon or a zero byte.
-bool climbs(std::string_view target) {
+std::string decoded_path(std::string_view target) {
   std::string path(target.substr(0, target.find('?')));
   for (int round = 0; round < kMostDecodings; ++round) path = percent_decoded(path);
-  const auto ends_segment = [](char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; };
+  return path;
+}
+
+// Some servers take a backslash for a slash, and end a segment at a semicolon or a zero byte.
+bool ends_segment(char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; }
+
+bool climbs(std::string_view target) {
+  std::string path = decoded_path(target);
   std::ranges::replace_if(path, ends_segment, '/');
   return (path + '/').find("/../") != std::string::npos;
 }
@@ -122,9 +128,22 @@ Result<std::string> key_in(const CallRequest& request, const std::string& key_he
   return "";
 }
 
-void put_key(CallRequest& request, const std::string& key_header, const std::string& key) {
-  std::erase_if(request.fields, [&](const CallField& field) { return field.is(key_header); });
-  request.fields.push_back({key_header, key});
+void set_field(CallRequest& request, const std::string& name, std::string value) {
+  std::erase_if(request.fields, [&](const CallField& field) { return field.is(name); });
+  request.fields.push_back({name, std::move(value)});
+}
+
+std::string plainest_path(std::string_view target) {
+  std::string path = decoded_path(target);
+  std::ranges::replace(path, '\\', '/');
+  std::string plain;
+  for (std::string_view rest = path; !rest.empty();) {
+    std::string_view segment = take_until(rest, '/');
+    segment = {segment.begin(), std::ranges::find_if(segment, ends_segment)};
+    if (segment.empty() || segment == ".") continue;
+    std::ranges::transform(segment, std::back_inserter(plain += '/'), lower);
+  }
+  return plain;
 }
 
 uint64_t digest_of(const std::string& outlet, const CallRequest& request) {

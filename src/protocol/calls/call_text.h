@@ -22,7 +22,9 @@ bool is_keels_field(std::string_view name);
 Result<CallRequest> parse_call(std::string_view text);
 // The program's own key, or an empty text. `key_header` is the outlet's, if it has one.
 Result<std::string> key_in(const CallRequest& request, const std::string& key_header);
-void put_key(CallRequest& request, const std::string& key_header, const std::string& key);
+void set_field(CallRequest& request, const std::string& name, std::string value);  // In place of any others.
+// One spelling for all the targets that some server takes for the same path.
+std::string plainest_path(std::string_view target);
 // Of all but the fields, which call_print.h compares.
 uint64_t digest_of(const std::string& outlet, const CallRequest& request);
 // Likewise for the request that a client sends if it follows this response. 0 if that leaves the outlet.

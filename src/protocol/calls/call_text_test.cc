@@ -16,6 +16,13 @@ TEST(CallText, NoTargetLeavesTheOutletsPath) {
     EXPECT_EQ(parse_call(fmt::format("GET {}\n\n", target)).value().target, target);
 }
 
+TEST(CallText, APathHasOnePlainestSpelling) {
+  for (const char* target :
+       {"/a/token", "/A/Token/", "//a/./token?x", "/a/%74oken", "/a%252ftoken", "/a;v=1\\token;x"})
+    EXPECT_EQ(plainest_path(target), "/a/token") << target;
+  EXPECT_EQ(plainest_path("/a/token/b.c"), "/a/token/b.c");
+}
+
 TEST(CallText, AGuestCannotChooseTheFramingOrAddALine) {
   const CallRequest request =
       parse_call("POST /\nhost:other\nTransfer-Encoding:chunked\nContent-Length:1\nA:b:c\n\n\nbody\n")

@@ -188,6 +188,7 @@ void Calls::take_payment(Call call, const CallRequest& request, GuestCall news) 
   call.key_is_programs = !call.key.empty();
   call.key_header = terms.key_header;
   call.key_lifetime = terms.key_lifetime;
+  call.client_id = terms.client_id;
   bool key_is_free = true;
   if (call.key_is_programs) {
     call.print = print_of(request, terms);
@@ -281,10 +282,16 @@ void Calls::turn_callers_away(Call call, CallError error, std::string_view why) 
     call.ticket = 0;
     call.consumed = !callers.empty();
   }
-  close(call.id);
+  const CallId id = call.id;
   book_.put(std::move(call));
+  close(id);
   for (const Caller& caller : callers)
     is_outcome ? tell_outcome(caller, debt, error, why) : refuse(caller, debt, error, why);
+}
+
+void Calls::end_without_effect(Call call, CallError error, std::string_view why) {
+  call.effect = Effect::none;
+  end_unsent(std::move(call), error, why);
 }
 
 // Its effect is known, though the service has given it no response.

@@ -105,6 +105,8 @@ class Calls {
   CallList list() const;
   const Call* in_doubt(CallId id) const;
   Result<> resolve(CallId id, Resolution resolution);
+  // No more attempts begin. It answers once the running one has ended, and the call's end is committed.
+  void give_up(CallId id, Callback<GivenUp> done);
 
  private:
   // What only this holder knows of an open call.
@@ -126,7 +128,10 @@ class Calls {
     Duration wait{};             // Before the latest try.
     Time not_before = kLongAgo;  // As the service has asked.
     uint32_t uncommitted_renewals = 0;  // Of its request, which may not leave meanwhile.
+    Time failed_at = kLongAgo;          // Its latest attempt.
     std::shared_ptr<Flight> flight;
+    std::shared_ptr<std::atomic<bool>> revoked;  // That one's permit.
+    std::vector<Callback<GivenUp>> giving_up;
     Attempt last;
     uint32_t last_status = 0;              // A success stays.
     Effect effect = Effect::may_have_run;  // Once it is answered.
@@ -145,6 +150,9 @@ class Calls {
     Duration pause{};
     Time pause_ends;
     std::optional<CallId> trial;
+    Time paid_at = kLongAgo;  // A payment last got a success.
+    // Those that have failed twice with no success between. The next success ends their wait.
+    std::set<CallId> in_outage;
   };
 
   // A large response, until the kernel has taken its last piece.
@@ -176,6 +184,7 @@ class Calls {
   void tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
   void answer_itself(Call answer, CallError error, std::string_view why);
   void turn_callers_away(Call call, CallError error, std::string_view why);
+  void end_without_effect(Call call, CallError error, std::string_view why);
   void end_unsent(Call call, CallError error, std::string_view why);
   void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response);
   void store_answer(Call call);
@@ -217,6 +226,8 @@ class Calls {
   void claim(Call& call);
   void give_up_claim(Call call);
   void step(const Call& call);
+  void step_to_service(const Call& call, CallOutlet* outlet);
+  std::string why_no_first_attempt(const Call& call, const CallOutlet* outlet) const;
   std::optional<Time> awaits_report_until(const Call& call) const;
   bool has_its_turn(const Call& call);
   void dial(CallId id, CallOutlet& outlet);
@@ -228,6 +239,7 @@ class Calls {
   std::optional<Effect> effect_of(const Call& call, uint32_t status) const;  // Nothing if it is no outcome.
   void answer(const Call& call, Effect effect);
   void try_again(const Call& call);
+  void back_off(const Call& call);
   void store_answers();
 
   // calls_reports.cc
@@ -256,6 +268,8 @@ class Calls {
   std::string what_happened(const Call& call) const;
   bool is_stuck(const Call& call) const;
   void doubt(Call call, const std::string& why, CallError error = CallError::in_doubt);
+  void end_given_up(const Call& call);
+  void note_given_up(const Call& call, Open& closed);
 
   Context& context_;
   const VmRecord& record_;
@@ -272,6 +286,7 @@ class Calls {
   std::set<std::pair<Time, CallId>> due_;
   std::vector<CallId> uncut_;
   std::vector<CallId> renewed_uncut_;
+  std::vector<std::pair<Callback<GivenUp>, GivenUp>> given_up_uncut_;
   std::set<CallId> unchecked_;  // The pages have yet to show that their keys are free.
   std::deque<std::pair<CallId, Caller>> awaiting_pages_;  // For their responses.
   std::map<uint64_t, Offer> offers_;                      // By ticket.

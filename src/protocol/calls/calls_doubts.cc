@@ -48,6 +48,42 @@ void Calls::doubt(Call call, const std::string& why, CallError error) {
   turn_callers_away(std::move(call), error, text);
 }
 
+void Calls::give_up(CallId id, Callback<GivenUp> done) {
+  if (handed_over_) return done(fail(Errc::unavailable, "the VM is being handed over"));
+  if (in_doubt(id) != nullptr) return void(given_up_uncut_.emplace_back(std::move(done), GivenUp{}));
+  if (!open_.contains(id)) {
+    return done(fail(Errc::conflict, reason::kNotOpen,
+                     "call {} is not open: it has ended, or has never been made", to_string(id)));
+  }
+  Open& open = open_.at(id);
+  open.giving_up.push_back(std::move(done));
+  if (open.revoked) *open.revoked = true;
+  if (open.state == Open::State::answered) return void(store_response(id));
+  // Otherwise `step` ends it.
+  if (open.state != Open::State::flying && !unchecked_.contains(id) && !awaits_report_until(*book_.find(id)))
+    end_given_up(*book_.find(id));
+}
+
+void Calls::end_given_up(const Call& call) {
+  if (call.has_effect && !may_have_arrived(call))
+    return end_without_effect(call, CallError::not_sent, "an operator has given it up");
+  const std::string before = what_happened(call);
+  doubt(call, fmt::format("{}{}an operator has given it up", before, before.empty() ? "" : ", and "));
+}
+
+void Calls::note_given_up(const Call& call, Open& closed) {
+  using enum GivenUp::Fate;
+  GivenUp end{call.has_effect ? not_sent : dropped};
+  if (call.stage == CallStage::in_doubt) {
+    end = {in_doubt};
+  } else if (closed.state == Open::State::answered) {
+    end = {answered, closed.last.status};
+  } else if (call.effect == Effect::ran) {
+    end = {answered, call.status};
+  }
+  for (Callback<GivenUp>& done : closed.giving_up) given_up_uncut_.emplace_back(std::move(done), end);
+}
+
 OutletNames Calls::outlets_in_use() const {
   const std::optional<Program>& program = journal_.state().program;
   OutletNames names = program ? http_outlets_in(program->environment) : OutletNames{};

@@ -31,7 +31,8 @@ bool is_same_but_for_headers(const Call& first, const Call& call) {
 
 // Any header can carry a credential, so one that differs only there may be a retry with a new token. A
 // program would book a 4xx as the refusal of a payment that has been made, or is yet to be.
-std::pair<CallError, std::string> mismatch(const Call& first, const Call& call, std::string_view difference) {
+std::pair<CallError, std::string> answer_to_other(const Call& first, const Call& call,
+                                                  std::string_view difference) {
   const std::string fact =
       fmt::format("the first call with this key had {}, and it {}", difference, fate_of(first));
   if (!is_same_but_for_headers(first, call))
@@ -94,7 +95,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
     const bool is_free = was_refused ? is_redirected || !debts_.is_listed(first.debt, true)
                                      : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
     if (!is_free && !mends) {
-      const auto [error, why] = mismatch(first, call, difference);
+      const auto [error, why] = answer_to_other(first, call, difference);
       return refuse(news, error, why);
     }
   } else if (!was_refused && !(is_over && first.debt == 0 && book_.response(first.id).empty() &&
@@ -218,16 +219,14 @@ bool Calls::check_key(CallId id) {
   if (!cache_.attempt([&] { first = pages_->with_key(call.outlet, call.key); })) return false;
   const std::string no_room = open_.at(id).lacks_room ? why_no_room(call) : "";
   if (!first) {
-    call.effect = Effect::none;
-    if (!no_room.empty()) end_unsent(std::move(call), CallError::not_sent, no_room);
+    if (!no_room.empty()) end_without_effect(std::move(call), CallError::not_sent, no_room);
     return true;
   }
   const CallRequest request = parse_call(book_.request(id)).value_or(CallRequest{});
   const std::string difference = difference_from(*first, call, request);
   if (!difference.empty()) {
-    call.effect = Effect::none;
-    const auto [error, why] = mismatch(*first, call, difference);
-    end_unsent(std::move(call), error, why);
+    const auto [error, why] = answer_to_other(*first, call, difference);
+    end_without_effect(std::move(call), error, why);
   } else if (no_room.empty() && fetch(call, *first, request)) {
     book_.put(std::move(call));
   } else {

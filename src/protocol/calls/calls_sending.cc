@@ -38,9 +38,11 @@ bool Calls::has_connection(const Call& call) const {
   return route != routes_.end() && context_.now() - route->second.reached_at < kConnectionLasts;
 }
 
-// A key's first time says nothing under another header or lifetime, as it says nothing by another clock.
+// A key's first time says nothing under another header, lifetime or client, as it says nothing by another
+// clock.
 uint32_t Calls::series_of(const Call& call) const {
-  const std::string terms = fmt::format("{} {}", call.key_header, call.key_lifetime.count());
+  const std::string terms = fmt::format("{} {}{}{}", call.key_header, call.key_lifetime.count(),
+                                        call.client_id.empty() ? "" : " ", call.client_id);
   return static_cast<uint32_t>(hash64(terms, clock_.series())) | 1;
 }
 
@@ -90,7 +92,7 @@ void Calls::hasten(CallId id) {
 }
 
 void Calls::close(CallId id) {
-  const auto closed = open_.extract(id);
+  auto closed = open_.extract(id);
   if (!closed) return;
   due_.erase({closed.mapped().due, id});
   withheld_.erase(inbox_number(closed.mapped().sent_as.value_or(id)));
@@ -102,16 +104,18 @@ void Calls::close(CallId id) {
     if (!call.has_effect && !route.given_up_since) route.given_up_since = closed.mapped().since;
   }
   if (route.trial == id) route.trial.reset();
+  route.in_outage.erase(id);
+  note_given_up(call, closed.mapped());
   if (call.is_to_vm() && call.has_effect) ended_uncut_.push_back({{call.callee, call.lane}, id});
 }
 
 std::function<void()> Calls::release() {
-  if (uncut_.empty() && renewed_uncut_.empty() && ended_uncut_.empty() && uncommitted_uncut_ == 0 &&
-      storing_uncut_ == 0)
+  if (uncut_.empty() && renewed_uncut_.empty() && given_up_uncut_.empty() && ended_uncut_.empty() &&
+      uncommitted_uncut_ == 0 && storing_uncut_ == 0)
     return nullptr;
   return [this, cut = std::exchange(uncut_, {}), renewed = std::exchange(renewed_uncut_, {}),
-          ended = std::exchange(ended_uncut_, {}), reports = std::exchange(uncommitted_uncut_, 0),
-          stored = std::exchange(storing_uncut_, 0)] {
+          given_up = std::exchange(given_up_uncut_, {}), ended = std::exchange(ended_uncut_, {}),
+          reports = std::exchange(uncommitted_uncut_, 0), stored = std::exchange(storing_uncut_, 0)] {
     storing_ -= stored;
     uncommitted_.erase(uncommitted_.begin(), uncommitted_.begin() + static_cast<ptrdiff_t>(reports));
     for (const auto& [lane, id] : ended) lanes_.remove(lane, id);
@@ -121,11 +125,14 @@ std::function<void()> Calls::release() {
     for (const CallId id : renewed) {
       if (open_.contains(id) && --open_.at(id).uncommitted_renewals == 0) hasten(id);
     }
+    for (const auto& [done, end] : given_up) done(end);
   };
 }
 
 void Calls::pump(Time lease_deadline) {
-  if (handed_over_ || (open_.empty() && clock_.is_set())) return;
+  if (handed_over_) return;
+  if (!given_up_uncut_.empty()) hooks_.cut();
+  if (open_.empty() && clock_.is_set()) return;
   const bool may_send = journal_.state().halted.empty() && !holds_program();
   lease_->store(may_send ? lease_deadline : kLongAgo);
   const Time now = context_.now();
@@ -134,7 +141,7 @@ void Calls::pump(Time lease_deadline) {
   if (!clock_.is_set()) set_clock();
   while (clock_.is_set() && !due_.empty() && due_.begin()->first <= now)
     step(*book_.find(due_.extract(due_.begin()).value().second));
-  if (!uncut_.empty() || book_.in_doubt() != doubts) hooks_.cut();
+  if (!uncut_.empty() || !given_up_uncut_.empty() || book_.in_doubt() != doubts) hooks_.cut();
 }
 
 void Calls::tick(bool guest_runs) {
@@ -147,6 +154,7 @@ void Calls::tick(bool guest_runs) {
 
 void Calls::claim(Call& call) {
   call.maybe_sent = may_have_arrived(call);
+  if (!call.maybe_sent && call.has_effect) call.client_id = terms_of(call.outlet).client_id;
   if (!call.maybe_sent && !call.key_header.empty()) {
     call.first_allowed = clock_.stamp();
     call.clock_series = series_of(call);
@@ -180,23 +188,38 @@ void Calls::step(const Call& call) {
   const Time now = context_.now();
   if (const std::optional<Time> until = awaits_report_until(call)) return schedule(id, *until);
   if (unchecked_.contains(id)) return schedule(id, now + 1ns);
+  if (!open_.at(id).giving_up.empty()) return end_given_up(call);
   if (open_.at(id).uncommitted_renewals > 0) return schedule(id, now + timing::kRetry);
 
   CallOutlet* outlet = context_.ports.outlets.for_calls(call.outlet);
-  const bool is_resend = call.needs_sender() && may_have_arrived(call);
-  const bool has_other_kind =
-      call.is_to_vm() ? outlet != nullptr : !context_.ports.outlets.callee_of(call.outlet).empty();
-  if (has_other_kind && !is_resend) {
-    Call stranded = call;
-    stranded.effect = Effect::none;
-    return end_unsent(std::move(stranded), CallError::not_sent, "its outlet has changed its kind");
+  if (!call.needs_sender() || !may_have_arrived(call)) {
+    if (const std::string why = why_no_first_attempt(call, outlet); !why.empty())
+      return end_without_effect(call, CallError::not_sent, why);
   }
-  if (call.is_to_vm()) return step_to_vm(call);
-  if (const std::string why = has_other_kind ? "its outlet has changed its kind"
-                              : is_resend    ? why_no_resend(call, outlet)
-                                             : "";
-      !why.empty())
-    return doubt(call, fmt::format("{}, and {}", what_happened(call), why));
+  call.is_to_vm() ? step_to_vm(call) : step_to_service(call, outlet);
+}
+
+std::string Calls::why_no_first_attempt(const Call& call, const CallOutlet* outlet) const {
+  if (call.is_to_vm() ? outlet != nullptr : !context_.ports.outlets.callee_of(call.outlet).empty())
+    return "its outlet has changed its kind";
+  // A holder of 0.6.0 would resend it under whatever credentials it has.
+  if (call.has_effect && outlet != nullptr && !outlet->terms().client_id.empty() &&
+      context_.level() < kNinthLevel)
+    return "an outlet with oauth needs level 9: see `keel host raise-level`";
+  const Attempt& last = open_.at(call.id).last;
+  return last.lacks_token ? last.why : "";
+}
+
+void Calls::step_to_service(const Call& call, CallOutlet* outlet) {
+  const CallId id = call.id;
+  const Time now = context_.now();
+  const bool is_resend = call.needs_sender() && may_have_arrived(call);
+  if (is_resend) {
+    if (const std::string why = why_no_resend(call, outlet); !why.empty())
+      return doubt(call, fmt::format("{}, and {}", what_happened(call), why));
+    const Time asked_for = call.not_before > 0s ? clock_.host_time(call.not_before) : kLongAgo;
+    if (now < asked_for) return schedule(id, std::min(asked_for, resend_deadline(call)));
+  }
   if (outlet == nullptr) return on_attempt(id, {Delivery::unsent, "this host's keeld.toml does not have it"});
   if (call.has_effect && call.key_header.empty()) {
     if (!has_its_turn(call)) {
@@ -211,8 +234,9 @@ void Calls::step(const Call& call) {
   }
   if (call.needs_sender() && call.key_header.empty() && !is_mine(call) && !has_connection(call))
     return dial(id, *outlet);
-  // The key of a call that has never left can begin its life again.
+  // A call that has never left can pass to another client, and its key can begin its life again.
   const auto is_stale = [&] {
+    if (call.has_effect && call.client_id != outlet->terms().client_id) return true;
     return !call.key_header.empty() &&
            now - clock_.host_time(call.first_allowed) > resend_deadline(call) - now;
   };
@@ -245,9 +269,15 @@ void Calls::dial(CallId id, CallOutlet& outlet) {
 std::string Calls::why_no_resend(const Call& call, const CallOutlet* outlet) const {
   const CallTerms& terms =
       outlet != nullptr ? outlet->terms() : CallTerms{call.key_header, call.key_lifetime};
+  if (!context_.ports.outlets.callee_of(call.outlet).empty()) return "its outlet has changed its kind";
   if (call.is_single_use) return "only the program may repeat this token request";
   if (call.key_header.empty()) return "the outlet has no keys";
   if (!CallField{terms.key_header}.is(call.key_header)) return "the outlet no longer takes its key";
+  if (outlet != nullptr && terms.client_id != call.client_id) {
+    return fmt::format("its OAuth client was {}, and the outlet now has {}",
+                       call.client_id.empty() ? "none" : call.client_id,
+                       terms.client_id.empty() ? "none" : terms.client_id);
+  }
   if (has_dead_credentials(call)) {
     return "its credentials are the program's own, which Keel cannot renew. To have resends take those of a "
            "retry, name their header in the outlet's renewed_headers";
@@ -267,7 +297,7 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
   const CallId id = call.id;
   Result<CallRequest> request = parse_call(book_.request(id));
   if (!request) return doubt(call, "its request is damaged");  // Only an import can bring that.
-  if (!call.key_header.empty()) put_key(*request, call.key_header, call.key);
+  if (!call.key_header.empty()) set_field(*request, call.key_header, call.key);
   Open& open = open_.at(id);
   open.state = Open::State::flying;
   open.flight = std::make_shared<Flight>();
@@ -275,10 +305,12 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
     on_attempt(id, std::exchange(open_.at(id).flight, nullptr)->attempt);
     pump(lease_->load());
   };
-  outlet.send(std::move(*request), {lease_, resend_deadline(call)}, [flight = open.flight](Attempt attempt) {
-    flight->attempt = std::move(attempt);
-    if (const auto on_end = std::exchange(flight->on_end, nullptr)) on_end();
-  });
+  open.revoked = std::make_shared<std::atomic<bool>>(false);
+  outlet.send(std::move(*request), {lease_, resend_deadline(call), open.revoked},
+              [flight = open.flight](Attempt attempt) {
+                flight->attempt = std::move(attempt);
+                if (const auto on_end = std::exchange(flight->on_end, nullptr)) on_end();
+              });
 }
 
 void Calls::on_attempt(CallId id, Attempt attempt) {
@@ -289,13 +321,14 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
   const Attempt& last = open.last;
   if (last.status != 0 && !is_success(open.last_status)) open.last_status = last.status;
   if (!call.is_to_vm()) {
-    const bool found_none = last.delivery == Delivery::unsent && !last.why.empty();
+    const bool found_none = last.delivery == Delivery::unsent && !last.why.empty() && !last.lacks_token;
     found_none ? void(unreached_.insert(call.outlet)) : void(unreached_.erase(call.outlet));
     routes_[call.outlet].reached_at =
         found_none || last.delivery == Delivery::unknown ? kLongAgo : context_.now();
   }
-  const std::optional<Effect> effect =
-      last.delivery == Delivery::answered ? effect_of(call, last.status) : std::nullopt;
+  // Only a payment is worth asking again for an answer that would be just as unreadable.
+  const bool has_answer = last.delivery == Delivery::answered || (last.is_unreadable && !call.has_effect);
+  const std::optional<Effect> effect = has_answer ? effect_of(call, last.status) : std::nullopt;
   effect ? answer(call, *effect) : try_again(call);
 }
 
@@ -332,6 +365,11 @@ void Calls::answer(const Call& call, Effect effect) {
     route.effect_ended_at = route.ended_at;
     route.pause = {};
     route.trial.reset();
+    if (is_success(last.status)) {
+      route.paid_at = route.ended_at;
+      route.in_outage.erase(call.id);
+      for (const CallId id : std::exchange(route.in_outage, {})) hasten(id);
+    }
   } else {
     // A read that has failed was late for another reason.
     const bool was_held = open.wait == 0s && (last.status < 400 || last.status == 408);
@@ -350,7 +388,8 @@ void Calls::answer(const Call& call, Effect effect) {
   }
   open.state = Open::State::answered;
   for (const Caller& caller : call.callers) deliver(call, caller, last.status, last.response);
-  if (call.callers.empty()) store_answer(call);
+  if (call.callers.empty()) return store_answer(call);
+  if (!open.giving_up.empty()) store_response(call.id);
 }
 
 void Calls::try_again(const Call& call) {
@@ -365,7 +404,8 @@ void Calls::try_again(const Call& call) {
     book_.put(std::move(noted));
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
-  if ((!has_left && last.why.empty()) || has_dead_credentials(call)) return schedule(id, now);
+  if ((!has_left && last.why.empty()) || !open.giving_up.empty() || has_dead_credentials(call))
+    return schedule(id, now);
   if (call.needs_sender() && call.key_header.empty() && !call.is_to_vm()) {
     if (open.maybe_sent) {
       if (call.has_effect) pause_after_failure(call, last);
@@ -377,8 +417,20 @@ void Calls::try_again(const Call& call) {
     trouble_noted_at_ = now;
     hooks_.note(EventKind::stream_failed, fmt::format("{}: {}", call.outlet, what_happened(call)));
   }
-  open.wait = std::clamp(2 * open.wait, timing::kRetry,
-                         has_left && !call.is_to_vm() ? kLongestResend : kLongestRedial);
+  last.lacks_token && !(call.needs_sender() && may_have_arrived(call)) ? schedule(id, now) : back_off(call);
+}
+
+void Calls::back_off(const Call& call) {
+  const CallId id = call.id;
+  const Time now = context_.now();
+  Open& open = open_.at(id);
+  const Attempt& last = open.last;
+  const bool was_a_burden = (last.delivery != Delivery::unsent || last.lacks_token) && !call.is_to_vm();
+  open.wait = std::clamp(2 * open.wait, timing::kRetry, was_a_burden ? kLongestResend : kLongestRedial);
+  // One that fails while others succeed has a trouble of its own, which their success does not end.
+  Route& route = routes_[call.outlet];
+  route.paid_at <= std::exchange(open.failed_at, now) ? void(route.in_outage.insert(id))
+                                                      : void(route.in_outage.erase(id));
   // Calls that failed together do not come back together.
   const Duration spread = Duration(context_.ports.clock.random() % (open.wait / 4).count());
   open.not_before = now + last.retry_after;
@@ -386,6 +438,11 @@ void Calls::try_again(const Call& call) {
   if (call.has_effect && clock_.is_set() && may_have_arrived(call))
     due = std::min(due, resend_deadline(call));
   schedule(id, due);
+  if (last.retry_after > 0s && !call.key_header.empty() && clock_.is_set() && clock_.hears_majority()) {
+    Call waiting = call;
+    waiting.not_before = clock_.stamp() + last.retry_after;
+    book_.put(std::move(waiting));
+  }
 }
 
 // Without keys each 5xx leaves a call in doubt, and an outage must not do that to all of them.

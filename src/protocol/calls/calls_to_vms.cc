@@ -87,23 +87,23 @@ void Calls::submit(const Call& call) {
   Submission submission = submission_for(record_, call, number_at_callee(id), *request);
   // A read's reply need not be kept, so a caller that is away holds no room with those.
   if (call.has_effect) submission.awaits = lanes_.next_list({call.callee, call.lane}, record_.generation);
-  ask_callee(id, std::move(submission),
-             [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
-               if (reply == kNoMemoryInRing) {
-                 return on_not_run(
-                     *book_.find(id),
-                     "has no memory for it, and all its requests are waiting for calls that lead back there");
-               }
-               reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
-                     : on_refusal(*book_.find(id), reply.error());
-             });
+  ask_callee(
+      id, std::move(submission), [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
+        if (reply == kNoMemoryInRing) {
+          return on_not_run(
+              *book_.find(id),
+              "has no memory for it, and stands still in a ring of calls: see `keel vm set --concurrency`");
+        }
+        reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
+              : on_refusal(*book_.find(id), reply.error());
+      });
 }
 
 void Calls::on_reply(const Call& call, ServiceReply reply) {
   note_callee(call.outlet, call.callee_id);
   switch (reply.kind) {
     case ServiceReply::Kind::response: {
-      if (reply.status / 100 == 3) lead_back(reply.head, call);
+      lead_back(reply.head, call);
       Attempt answer{.delivery = Delivery::answered,
                      .status = static_cast<uint32_t>(reply.status),
                      .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)};
@@ -192,9 +192,7 @@ void Calls::follow_name(Call call, VmId present) {
 void Calls::end_with(const Call& call, CallError error, std::string_view what_callee_did) {
   const std::string why = fmt::format("the VM {} {}", call.callee, what_callee_did);
   if (call.has_effect && error != CallError::not_sent) return doubt(call, why, error);
-  Call unsent = call;
-  unsent.effect = Effect::none;
-  end_unsent(std::move(unsent), error, why);
+  end_without_effect(call, error, why);
 }
 
 std::vector<Waits::Item> Calls::awaited_at_vms() const {

@@ -74,6 +74,7 @@ class Primary {
   void owed_swaps(std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
   void list_calls(Callback<CallList> done);
   void resolve_call(CallId id, Resolution resolution, Callback<> done);
+  void give_up_call(CallId id, Callback<GivenUp> done);
   void on(const HostId& from, const CallReport& report);
   // Gives the pieces of a copy of files to the guest's kernel, and gets its verdict once that is committed.
   void copy_in(uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done);

@@ -25,6 +25,11 @@ void Primary::resolve_call(CallId id, Resolution resolution, Callback<> done) {
   commit_change(calls_->resolve(id, resolution), std::move(done));
 }
 
+void Primary::give_up_call(CallId id, Callback<GivenUp> done) {
+  calls_->give_up(id, std::move(done));
+  wake();
+}
+
 void Primary::on(const HostId& from, const CallReport& report) {
   if (!calls_->on(report)) return;
   after_commit([this, from, taken = CallReportTaken{report.vm, report.call, report.sender}] {

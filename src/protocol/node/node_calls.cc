@@ -1,5 +1,6 @@
-// Listing and resolving a VM's calls. Nothing fences an earlier holder at an HTTP outlet: one that froze just
-// before its write may send the call whenever it wakes. So "not sent" needs a word from each that might.
+// Listing, giving up and resolving a VM's calls. Nothing fences an earlier holder at an HTTP outlet: one that
+// froze just before its write may send the call whenever it wakes. So "not sent" needs a word from each that
+// might.
 //
 // It also needs proof that Keel has missed no sign that the call ran: each sender's report. A call to another
 // VM never has that. Only an operator who says so can do without it.
@@ -105,6 +106,11 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
 void Node::list_calls(const std::string& name, Callback<CallList> done) {
   Primary* primary = parts_->primary(name);
   primary != nullptr && primary->leased() ? primary->list_calls(std::move(done)) : done(no_primary());
+}
+
+void Node::give_up_call(const std::string& name, CallId id, Callback<GivenUp> done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr && primary->leased() ? primary->give_up_call(id, std::move(done)) : done(no_primary());
 }
 
 void Node::resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done) {

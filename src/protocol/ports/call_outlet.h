@@ -40,16 +40,20 @@ struct CallTerms {
   std::vector<std::string> repeatable;       // As "METHOD PATH", the requests that have no effect.
   std::vector<std::string> renewed_headers;  // They vary too, and all their values mean one account.
   std::vector<std::string> own_headers;      // The outlet sets these, so the program's are never sent.
+  std::string client_id;                     // Empty unless the host gets OAuth tokens for it.
 
   bool operator==(const CallTerms&) const = default;
 };
 
-// A request may begin to leave only before both of these times. Any thread may ask.
+// A request may begin to leave only before both of these times, and unless it is revoked. Any thread may ask.
 struct Permit {
   std::shared_ptr<const std::atomic<Time>> lease;
-  Time key_expires = Time::max();
+  Time expires = Time::max();  // With the request's key, or its token.
+  std::shared_ptr<const std::atomic<bool>> revoked;
 
-  bool holds(Time now) const { return now < lease->load() && now < key_expires; }
+  static Permit always() { return {std::make_shared<std::atomic<Time>>(Time::max())}; }
+  static Permit never() { return {std::make_shared<std::atomic<Time>>(kLongAgo)}; }
+  bool holds(Time now) const { return now < lease->load() && now < expires && !(revoked && *revoked); }
 };
 
 class CallOutlet {

@@ -29,6 +29,9 @@ struct Attempt {
   uint32_t status = 0;
   Bytes response;  // As the program is to read it. Empty if it was over the limit.
   Duration retry_after{};
+  // It counts as unsent: the host got no OAuth token, or the service turned each one away with 401.
+  bool lacks_token = false;
+  bool is_unreadable = false;  // A response came, but its head is over the limit, or it is not HTTP.
 };
 
 // From a host that has ceased to hold a VM, to its holder. It is repeated until it has been taken.

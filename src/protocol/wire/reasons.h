@@ -85,6 +85,7 @@ inline constexpr Reason kAmbiguous{
 
 // Resolving a call to an HTTP outlet.
 inline constexpr Reason kNotInDoubt{"not_in_doubt"};
+inline constexpr Reason kNotOpen{"not_open"};  // So it cannot be given up.
 inline constexpr Reason kMayStillSend{
     "may_still_send"};  // An earlier primary has not shown that it has ceased.
 inline constexpr Reason kWasAnswered{"was_answered"};

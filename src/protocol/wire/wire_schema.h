@@ -70,7 +70,8 @@ KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner)
             (294, idempotency));
 KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number), (480, name_reused));
 KEEL_FIELDS(CallId, (1, generation), (2, number));
-KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after));
+KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after),
+            (640, lacks_token), (641, is_unreadable));
 KEEL_FIELDS(ClockReading, (1, clock), (2, time));
 using SubmitAnswer = decltype(Submitted::answer);
 KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));

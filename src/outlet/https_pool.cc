@@ -1,0 +1,152 @@
+#include "outlet/https_pool.h"
+
+#include <sys/socket.h>
+
+#include "net/descriptors.h"
+#include "protocol/calls/call_text.h"
+
+namespace keel {
+namespace {
+
+// More at once could overflow a small server's backlog, where each loss costs a second.
+constexpr size_t kMostDials = 16;
+constexpr size_t kReadPiece = 16 * KiB;
+constexpr int kReadsPerTurn = 16;
+
+// After an orderly close, even by a process's death, the kernel would go on sending a request until a dead
+// link returns.
+void reset_at_close(const Socket& socket, bool reset) {
+  const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
+  ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+}  // namespace
+
+HttpsPool::HttpsPool(Executor executor, std::shared_ptr<const HttpsService> service, std::string source)
+    : executor_(std::move(executor)),
+      service_(std::move(service)),
+      source_(std::move(source)),
+      most_connections_(descriptor_limit() / 8) {}
+
+void HttpsPool::send(CallRequest request, Permit permit, std::function<void(Attempt)> done) {
+  waiting_.push_back({std::move(request), std::move(permit), std::move(done)});
+  dispatch();
+}
+
+void HttpsPool::dispatch() {
+  while (!waiting_.empty() && !idle_.empty()) {
+    const auto connection = std::prev(idle_.end());
+    // A request that met the service's close would be in doubt.
+    steady_now() < connection->usable_until&& is_quiet(*connection) ? transmit(connection)
+                                                                    : void(idle_.erase(connection));
+  }
+  while (dials_.size() < std::min(waiting_.size(), kMostDials) &&
+         busy_.size() + dials_.size() < most_connections_)
+    dial();
+  if (dials_.empty()) turn_back(fmt::format("this host has {} calls open there", busy_.size()));
+}
+
+void HttpsPool::turn_back(const std::string& why) {
+  for (; waiting_.size() > dials_.size(); waiting_.pop_back()) waiting_.back().done({Delivery::unsent, why});
+}
+
+void HttpsPool::dial() {
+  const Address& address = service_->config.address;
+  const auto place = dials_.emplace(dials_.end());
+  place->emplace(executor_, service_->tls, address, source_,
+                 TlsClient{.server = address.host, .ticket = ticket_},
+                 [this, place](Result<std::unique_ptr<TlsStream>> stream) {
+                   dials_.erase(place);
+                   if (!stream) return turn_back(stream.error().message);
+                   const auto connection = idle_.emplace(idle_.end(), std::move(*stream), executor_);
+                   reset_at_close(connection->stream->socket(), true);
+                   await_input(connection);
+                   rest(connection, std::max<Duration>(service_->config.idle, 100ms));
+                 });
+}
+
+void HttpsPool::rest(Place connection, Duration longest) {
+  connection->usable_until = steady_now() + longest;
+  connection->timer.at(connection->usable_until, [this, connection] { close(idle_, connection); });
+  dispatch();
+}
+
+void HttpsPool::close(std::list<Connection>& list, Place connection) {
+  reset_at_close(connection->stream->socket(), false);
+  connection->stream->end_output();
+  list.erase(connection);
+}
+
+// The first read may only show what the stream knew already.
+bool HttpsPool::is_quiet(Connection& connection) {
+  std::array<char, 1> byte{};
+  return connection.stream->read(byte) == 0U && connection.stream->read(byte) == 0U;
+}
+
+void HttpsPool::transmit(Place connection) {
+  Errand errand = std::move(waiting_.front());
+  waiting_.pop_front();
+  const std::string head = service_->head_of(errand.request);
+  if (!errand.permit.holds(steady_now())) return errand.done({Delivery::unsent});
+  // If the write fails, so does the read, after any early answer that explains why.
+  connection->writer.send(head, std::move(errand.request.body), [](const Result<>&) {});
+  busy_.splice(busy_.end(), idle_, connection);
+  connection->reader.emplace(errand.request.method == "HEAD", service_->has_credentials());
+  connection->target = std::move(errand.request.target);
+  connection->done = std::move(errand.done);
+  const Duration timeout = service_->config.timeout;
+  connection->timer.after(timeout, [this, connection, timeout] {
+    Attempt attempt = connection->reader->end(false);
+    attempt.why = fmt::format("the service did not {} within {:g} s",
+                              attempt.status == 0 ? "answer" : "finish its response", to_ms(timeout) / 1000);
+    finish(connection, std::move(attempt));
+  });
+}
+
+void HttpsPool::await_input(Place connection) {
+  connection->stream->socket().when_readable([this, connection] { read(connection); });
+}
+
+void HttpsPool::read(Place connection) {
+  if (!connection->reader)
+    return is_quiet(*connection) ? await_input(connection) : void(idle_.erase(connection));
+  for (int reads = 0; reads < kReadsPerTurn; ++reads) {
+    std::array<char, kReadPiece> piece;
+    const Result<size_t> got = connection->stream->read(piece);
+    if (got == 0U) return await_input(connection);
+    Attempt attempt =
+        got ? connection->reader->add({piece.data(), *got}) : after_break(*connection, got.error());
+    if (attempt.delivery != Delivery::pending) return finish(connection, std::move(attempt));
+  }
+  run_soon(executor_, connection->life.guard([this, connection] { read(connection); }));
+}
+
+// A server that refuses the certificate has read no request, though in TLS 1.3 it says so only now.
+Attempt HttpsPool::after_break(Connection& connection, const Error& error) {
+  if (error.code == Errc::unavailable) return connection.reader->end(connection.stream->has_ended_in_order());
+  if (error.code == Errc::forbidden && !connection.gave_ticket) return {Delivery::unsent, error.message};
+  return {Delivery::unknown, "the connection broke: " + error.message, connection.reader->end(false).status};
+}
+
+void HttpsPool::finish(Place connection, Attempt attempt) {
+  if (!attempt.response.empty() &&
+      (find_location(attempt.response.view()) || !service_->credentials.empty())) {
+    std::string text(attempt.response.view());
+    service_->lead_back(text, connection->target);
+    hide_credentials(text, service_->credentials);
+    attempt.response = Bytes(std::move(text));
+  }
+  const bool is_whole = !attempt.response.empty() && !connection->writer.busy();
+  std::exchange(connection->done, nullptr)(std::move(attempt));
+  if (is_whole && !std::exchange(connection->gave_ticket, true)) ticket_ = connection->stream->ticket();
+  if (is_whole && connection->reader->keeps_connection()) {
+    connection->reader.reset();
+    idle_.splice(idle_.end(), busy_, connection);
+    await_input(connection);
+    return rest(connection, service_->config.idle);
+  }
+  is_whole ? close(busy_, connection) : void(busy_.erase(connection));
+  dispatch();
+}
+
+}  // namespace keel
