@@ -159,6 +159,7 @@ def test_requests_oauthlib_pays_once_while_tokens_expire_and_hosts_die(cluster, 
     with OauthBank(cluster, tmp_path) as bank:
         reconfigure(cluster, bank.outlet("bank", KEYS + 'renewed_headers = ["Authorization"]'))
         bank.scripts["/v1/token"] = [lambda request: time.sleep(2) or bank.give_token(request), BREAK]
+        # That library does not escape the secret, as RFC 6749 asks.
         service = Service(cluster, "/usr/bin/python3", "--root", root, "--memory", 256, "--outlet", "bank",
                           "--concurrency", 8, "--env", f"SECRET={SECRET.replace('+', '%2B')}",
                           "--env", "OAUTHLIB_INSECURE_TRANSPORT=1", "--", "/oauth_payer.py")

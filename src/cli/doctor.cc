@@ -235,7 +235,7 @@ Finding check_outlet(const HostConfig& config, const HttpOutletConfig& outlet) {
   }
   answer.reset();
   TokenSource tokens(context.get_executor(), *service, config.peer_address.host);
-  tokens.get([&](const Result<Token>& token) { answer = token ? Result<>() : pass_on(token); });
+  tokens.get([&](const Result<AccessToken>& token) { answer = token ? Result<>() : pass_on(token); });
   while (!answer) context.run_one();
   return judge(answer->has_value(), Verdict::failed,
                *answer ? "it takes a connection, and this host gets a token" : answer->error().message,

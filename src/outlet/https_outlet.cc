@@ -52,13 +52,13 @@ class HttpsOutlet::Line {
   };
 
   void await_token(const std::shared_ptr<Errand>& errand) {
-    tokens_->get([this, errand](const Result<Token>& token) {
+    tokens_->get([this, errand](const Result<AccessToken>& token) {
       token ? send_with(*token, errand) : end_without_token(errand->done, token.error().message);
     });
   }
 
   // The pool asks the permit last of all, so no wait for a token can outlast a lease or a key.
-  void send_with(const Token& token, const std::shared_ptr<Errand>& errand) {
+  void send_with(const AccessToken& token, const std::shared_ptr<Errand>& errand) {
     CallRequest request = errand->request;
     set_field(request, "Authorization", "Bearer " + token.text);
     Permit permit = errand->permit;
@@ -69,7 +69,7 @@ class HttpsOutlet::Line {
     });
   }
 
-  void take(Attempt attempt, const Token& token, const std::shared_ptr<Errand>& errand) {
+  void take(Attempt attempt, const AccessToken& token, const std::shared_ptr<Errand>& errand) {
     if (attempt.status == kUnauthorized) tokens_->drop(token);
     if (attempt.status == kUnauthorized && attempt.delivery == Delivery::answered) {
       if (!std::exchange(errand->was_refused, true)) return await_token(errand);

@@ -18,7 +18,7 @@ TokenSource::TokenSource(const Executor& executor, const HttpsService& service, 
       server_(service.token_server->config.authority),
       pool_(executor, service.token_server, std::move(source)) {}
 
-void TokenSource::get(Callback<Token> done) {
+void TokenSource::get(Callback<AccessToken> done) {
   const Time now = steady_now();
   if (token_ && now >= token_->expires) token_.reset();
   if ((!token_ || now >= token_->renew_at) && !is_fetching_ && now >= failure_ends_) fetch();
@@ -27,7 +27,7 @@ void TokenSource::get(Callback<Token> done) {
 }
 
 // Many calls may be refused with one token, and the later of them must not drop its successor.
-void TokenSource::drop(const Token& refused) {
+void TokenSource::drop(const AccessToken& refused) {
   if (token_ && token_->text == refused.text) token_.reset();
 }
 
@@ -43,21 +43,23 @@ void TokenSource::fetch() {
 void TokenSource::take(const Attempt& attempt, Time asked_at) {
   is_fetching_ = false;
   const Time now = steady_now();
-  const Result<Token> token = read_grant(attempt).and_then([&](const Grant& grant) -> Result<Token> {
-    if (!grant.lifetime) return Token{grant.token};
-    const Time expires = asked_at + *grant.lifetime - std::min(*grant.lifetime / 10, kLongestMargin);
-    if (now >= expires) return fail(Errc::unavailable, "its token may have expired before it came");
-    return Token{grant.token, asked_at + *grant.lifetime / 2, expires};
-  });
+  const Result<AccessToken> token =
+      read_grant(attempt).and_then([&](const Grant& grant) -> Result<AccessToken> {
+        if (!grant.lifetime) return AccessToken{grant.token};
+        const Time expires = asked_at + *grant.lifetime - std::min(*grant.lifetime / 10, kLongestMargin);
+        if (now >= expires) return fail(Errc::unavailable, "its token may have expired before it came");
+        return AccessToken{grant.token, asked_at + *grant.lifetime / 2, expires};
+      });
   if (token) {
     token_ = *token;
     if (latest_.size() == kTokensHidden) latest_.erase(latest_.begin());
     latest_.push_back(token->text);
   } else {
     failure_ = {token.error().code, fmt::format("{} gave no token: {}", server_, token.error().message)};
-    failure_ends_ = now + std::clamp(attempt.retry_after, kShortestPause, kLongestPause);
+    if (attempt.delivery != Delivery::unsent)
+      failure_ends_ = now + std::clamp(attempt.retry_after, kShortestPause, kLongestPause);
   }
-  for (const Callback<Token>& done : std::exchange(waiting_, {}))
+  for (const Callback<AccessToken>& done : std::exchange(waiting_, {}))
     token ? done(token) : done(tl::unexpected(failure_));
 }
 

@@ -5,7 +5,7 @@
 
 namespace keel {
 
-struct Token {
+struct AccessToken {
   std::string text;
   Time renew_at = Time::max();
   Time expires = Time::max();  // Somewhat before the server says, since a request takes time to arrive.
@@ -16,8 +16,8 @@ class TokenSource {
   TokenSource(const Executor& executor, const HttpsService& service, std::string source);
 
   // Gives one that has not expired, at once if it has one. Those who wait share a single request.
-  void get(Callback<Token> done);
-  void drop(const Token& refused);
+  void get(Callback<AccessToken> done);
+  void drop(const AccessToken& refused);
   const std::vector<std::string>& latest() const { return latest_; }  // That a response might quote.
 
  private:
@@ -28,11 +28,11 @@ class TokenSource {
   const CallRequest request_;
   const std::string server_;
   HttpsPool pool_;
-  std::optional<Token> token_;
+  std::optional<AccessToken> token_;
   std::vector<std::string> latest_;
   bool is_fetching_ = false;
-  std::vector<Callback<Token>> waiting_;
-  // A server may lock out a client that keeps failing, so the last failure stands for a while.
+  std::vector<Callback<AccessToken>> waiting_;
+  // A server may lock out a client that keeps failing, so a failure that it has seen stands for a while.
   Error failure_;
   Time failure_ends_ = kLongAgo;
   Lifetime life_;

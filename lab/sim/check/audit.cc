@@ -37,6 +37,7 @@ std::vector<GuestState> Audit::epochs_in(const Checkpoint& checkpoint) const {
 
 void Audit::released(std::string_view output, std::string_view what) {
   if (output.starts_with(kBeforeEpoch)) output.remove_prefix(kBeforeEpoch.size());
+  if (output.starts_with(kNotRunIn)) output.remove_prefix(kNotRunIn.size());
   EpochId epoch = 0;
   std::from_chars(output.begin(), output.end(), epoch);
   if (epoch >= vm_of_epoch_.size() || !vm_of_epoch_[epoch]) {

@@ -24,6 +24,8 @@ class Audit {
   std::vector<GuestState> epochs_in(const Checkpoint& checkpoint) const;
   // `output` starts with the id of the epoch that produced it. A response to another VM has this first.
   static constexpr std::string_view kBeforeEpoch = "HTTP/1.1 201 \r\nEpoch: ";
+  static constexpr std::string_view kNotRunIn =
+      "HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\nIn: ";  // Or this.
   void released(std::string_view output, std::string_view what);
 
   void recorded(const Entry& entry);

@@ -6,6 +6,7 @@
 namespace keel::sim {
 namespace {
 
+using testing::AllOf;
 using testing::Contains;
 using testing::HasSubstr;
 

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "protocol/calls/call_text.h"
-#include "protocol/calls/service_reply.h"
 #include "protocol/calls/vm_calls.h"
 #include "protocol/wire/reasons.h"
 #include "sim/callers.h"
@@ -337,13 +336,8 @@ TEST_F(CallingVm, ACalleeThatIsRecoveredByForceIsHeldAndItsCallersWait) {
   EXPECT_EQ(std::pair(told(order), told(later)), std::pair(kPaid, kPaid));
 }
 
-class CalleeSaysNotRun : public CallingVm, public testing::WithParamInterface<std::string_view> {};
-INSTANTIATE_TEST_SUITE_P(EitherWay, CalleeSaysNotRun,
-                         testing::Values(kNoMemoryInRing,
-                                         "HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\n\r\n"));
-
-TEST_P(CalleeSaysNotRun, WhichIsProofHoweverOftenTheCallWasSent) {
-  world.habits.reply_to_calls = GetParam();
+TEST_F(CallingVm, ACalleesNotRunIsProofHoweverOftenTheCallWasSent) {
+  world.habits.runs_no_calls = true;
   ASSERT_EQ(told(pay({.payment = 1})), kNotSent);
   const auto lost = lose_responses();
   const uint32_t order = pay({});
@@ -352,13 +346,13 @@ TEST_P(CalleeSaysNotRun, WhichIsProofHoweverOftenTheCallWasSent) {
   EXPECT_EQ(told(order, 20s), kNotSent);
 }
 
-TEST_P(CalleeSaysNotRun, WhichIsNoProofOnceItWasRecoveredByForce) {
+TEST_F(CallingVm, ACalleesNotRunIsNoProofOnceItWasRecoveredByForce) {
   ASSERT_EQ(told(pay({.payment = 1})), kPaid);
   const auto lost = lose_responses();
   const auto behind = drop(from(D) & to(C) & a<Append>());
   const uint32_t order = pay({}, {&A});
   ASSERT_TRUE(arrives());
-  world.habits.reply_to_calls = GetParam();
+  world.habits.runs_no_calls = true;
   D.crash();
   E.crash();
   lift(behind);

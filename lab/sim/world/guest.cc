@@ -172,8 +172,9 @@ bool Guest::note_taken(uint32_t order) {
 
 void Guest::take_call(const GuestRequest& request) {
   audit_.released(after("Epoch: ", request.body), "promise 1: a call reached another VM");
-  if (!habits_.reply_to_calls.empty())
-    return epoch_.replies.push_back({request.ticket, habits_.reply_to_calls});
+  if (habits_.runs_no_calls)
+    return epoch_.replies.push_back(
+        {request.ticket, fmt::format("{}{}\r\n\r\n", Audit::kNotRunIn, epoch_id_)});
   const auto how = std::bit_cast<CallOrder>(number_after("Order: ", request.body));
   const uint32_t payment = how.payment;
   if (!how.reads && !note_taken(order_for_payment(payment)))

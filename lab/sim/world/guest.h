@@ -49,7 +49,7 @@ struct Habits {
   bool relays = false;          // Every call is a relay's, whose payment also counts the hops that are left.
   std::string call_headers;     // That it adds to each call, each as "NAME:VALUE\n".
   std::string call_prefix;      // That it puts before a call's body.
-  std::string reply_to_calls;   // If not empty, its kernel gives this to other VMs in its place.
+  bool runs_no_calls = false;   // Its kernel turns those of other VMs away.
 };
 
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;
