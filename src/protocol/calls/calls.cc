@@ -183,7 +183,6 @@ CallKind Calls::classify(const Call& call, const CallRequest& request, bool has_
 
 void Calls::take_payment(Call call, const CallRequest& request, GuestCall news) {
   const CallTerms& terms = terms_of(call.outlet);
-  ++requests_with_effect_;
   call.digest = digest_of(call.outlet, request);
   call.key_is_programs = !call.key.empty();
   call.key_header = terms.key_header;
@@ -209,12 +208,6 @@ void Calls::take_payment(Call call, const CallRequest& request, GuestCall news) 
   add(std::move(call), std::move(news.request), key_is_free);
 }
 
-uint64_t Calls::outputs_made() const {
-  uint64_t count = requests_with_effect_;
-  for (const auto& [outlet, stream] : journal_.state().streams) count += stream.issued();
-  return count;
-}
-
 void Calls::note_request(Call& call, uint64_t serial) {
   call.debt != 0 ? debts_.note_repeat(call.debt, serial) : void(call.debt = debts_.note_call(serial));
 }
@@ -235,8 +228,6 @@ void Calls::add(Call call, std::string request, bool key_is_free) {
   if (call.key.empty() && !call.key_header.empty()) call.key = random_key(context_.ports.clock);
   if (call.is_to_vm()) call.lane = lanes_.with_room(call.callee);
   begin(call);
-  if (!call.has_effect)
-    open_.at(id).expected_wait = polls_.expected_wait(call.outlet, request, outputs_made());
   if (!key_is_free) {
     unchecked_.insert(id);
     open_.at(id).lacks_room = !why_no_room(call).empty();
@@ -374,7 +365,6 @@ void Calls::end_unanswered(Call call, CallError error, std::string_view why) {
 void Calls::program_ended() {
   awaiting_pages_.clear();
   offers_.clear();
-  polls_ = {};
   std::vector<Call> refusals;
   std::vector<CallId> its_own;
   for (const auto& [id, call] : book_.all()) {
