@@ -367,10 +367,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: resolveCall
-      summary: Take a call in doubt off the list
+      summary: Take a call in doubt off the list, or give up an open one
+      description: It needs `resolve` with `as`, or `give_up` alone. That waits up to 10 minutes for the running attempt.
       parameters:
-        - {name: resolve, in: query, required: true, description: Its id, schema: {type: string}}
-        - {name: as, in: query, required: true, schema: {enum: [sent, not-sent]}}
+        - {name: give_up, in: query, description: An open call's id, schema: {type: string}}
+        - {name: resolve, in: query, description: The id of a call in doubt, schema: {type: string}}
+        - {name: as, in: query, schema: {enum: [sent, not-sent]}}
         - {name: without_proof, in: query, description: Allows not-sent although Keel cannot tell how an attempt ended, schema: {type: boolean}}
       responses:
         "200":
@@ -379,8 +381,13 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {vm: {type: string}, id: {type: string}, resolved: {enum: [sent, not-sent]}}
-        "409": {$ref: "#/components/responses/Error", description: "It is not in doubt, or cannot be resolved in that way"}
+                properties:
+                  vm: {type: string}
+                  id: {type: string}
+                  resolved: {enum: [sent, not-sent]}
+                  state: {enum: [in_doubt, not_sent, answered, dropped], description: "Of a call that was given up. `dropped`: it was no payment"}
+                  status: {type: [integer, "null"], description: That its running attempt got}
+        "409": {$ref: "#/components/responses/Error", description: "It is not in doubt, cannot be resolved in that way, or is not open"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/swaps:
     parameters: *vm
@@ -418,8 +425,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: acknowledgeSwaps
-      summary: Take the swaps up to an id off that list
-      parameters: [{name: acknowledge, in: query, required: true, schema: {type: integer, minimum: 0}}]
+      summary: Take swaps off that list
+      description: It needs one of the two parameters.
+      parameters:
+        - {name: acknowledge, in: query, description: All up to this id, schema: {type: integer, minimum: 0}}
+        - {name: acknowledge_only, in: query, description: "Up to 1,024 ids, with commas between", schema: {type: string}}
       responses: *owed
   /v1/vms/{vm}/withdrawn:
     parameters: *vm

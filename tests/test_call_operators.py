@@ -8,7 +8,9 @@ import test_http_outlets as outlets
 import test_vm_outlets
 from harness import wait_for
 from https_receiver import Gate, response
+from test_call_keys import crash
 from test_restart import REFUSED, keel
+from test_token_requests import leave
 
 c, program, receiver, relay = outlets.c, outlets.program, outlets.receiver, outlets.relay
 callee_program, pair = test_vm_outlets.callee_program, test_vm_outlets.pair
@@ -45,3 +47,24 @@ def test_a_call_that_another_vm_has_taken_is_given_up_into_doubt(c, pair):
     [call] = pair.caller.calls()
     assert c.keel("vm", "calls", pair.caller.name, "--give-up", call["id"])["state"] == "in_doubt"
     assert pair.fetch("held").verdict == (504, "in-doubt")
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_owed_calls_are_acknowledged_one_by_one(c, relay, has_ended):
+    def listed():
+        return {swap["value"]: swap["id"] for swap in c.keel("vm", "swaps", relay.name)["swaps"]}
+
+    relay.restart("--restart", "always", "--reconciles")
+    for body in "abcd":
+        leave(relay, relay.place().path, body)
+    relay.await_answers()
+    if has_ended:
+        crash(c, relay)
+    ids = listed()
+    for wrong in (f"{ids['a']},99", f"{ids['a']},x", "-1"):
+        assert keel(c, "vm", "swaps", relay.name, "--acknowledge-only", wrong).returncode != 0
+    assert list(listed()) == list("abcd")
+    for _ in range(2):
+        c.keel("vm", "swaps", "--acknowledge-only", f"{ids['b']},{ids['d']}", relay.name)
+    outlets.fail_over(c, relay.name)
+    assert list(listed()) == list("ac")

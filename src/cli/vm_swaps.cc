@@ -9,6 +9,7 @@ namespace {
 struct Options {
   std::string vm;
   std::optional<uint64_t> acknowledge;
+  std::vector<uint64_t> only;
 };
 
 std::vector<std::string> row_of(const Json& swap) {
@@ -58,7 +59,7 @@ std::string list_text(const Json& list, bool acknowledged) {
     return fmt::format("{}{} takes them off the list\n", text, hint);
   return fmt::format(
       "{}The program's books may lack these swaps, and an open one will still be sent. Once you have "
-      "seen to them, run {}{}\n",
+      "seen to them, run {}, or `--acknowledge-only ID` for each{}\n",
       text, hint, list.at("held") ? ". The new program waits for that" : "");
 }
 
@@ -66,7 +67,9 @@ Result<> show_swaps(const Cli& cli, ApiClient& api, const Options& options) {
   const std::string target = vm_target(options.vm) + "/swaps";
   const Result<Json> list =
       options.acknowledge ? api.json("POST", fmt::format("{}?acknowledge={}", target, *options.acknowledge))
-                          : api.get(target);
+      : options.only.empty()
+          ? api.get(target)
+          : api.json("POST", fmt::format("{}?acknowledge_only={}", target, fmt::join(options.only, ",")));
   return list.map([&](const Json& all) { cli.print(all, list_text(all, options.acknowledge.has_value())); });
 }
 
@@ -78,9 +81,17 @@ void add_vm_swaps_command(Cli& cli, CLI::App& vm) {
       *cli.api_command(vm, "swaps", "List the swaps whose outcomes a VM's programs have not had",
                        [&cli, options](ApiClient& api) { return show_swaps(cli, api, *options); });
   command.add_option("VM", options->vm)->required();
-  command.add_option("--acknowledge", options->acknowledge, "Takes those up to this id off the list")
-      ->type_name("ID")
-      ->check(CLI::NonNegativeNumber.description(""));
+  CLI::Option* through =
+      command.add_option("--acknowledge", options->acknowledge, "Takes those up to this id off the list")
+          ->type_name("ID")
+          ->check(CLI::NonNegativeNumber.description(""));
+  command
+      .add_option("--acknowledge-only", options->only, "Takes only these off the list, with commas between")
+      ->type_name("ID,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->excludes(through);
 }
 
 }  // namespace keel::cli

@@ -1,4 +1,7 @@
 // The swaps whose outcomes a VM's programs are owed.
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "outlet/bank_json.h"
@@ -38,26 +41,46 @@ Json report_json(const std::string& vm, const DebtReport& report) {
       {"vm", vm}, {"swaps", std::move(swaps)}, {"through", report.through}, {"held", report.holds_program}};
 }
 
-void answer(const Services& services, const Exchange& original, std::optional<uint64_t> acknowledged) {
-  on_holder(services, original, [&services, acknowledged](const Exchange& exchange) {
+void answer(const Services& services, const Exchange& original, const Acknowledgement& seen) {
+  on_holder(services, original, [&services, seen](const Exchange& exchange) {
     const std::string& vm = exchange.names().vm;
     const auto reply = [exchange, vm](const DebtReport& report) { exchange.reply(report_json(vm, report)); };
-    services.node.owed_swaps(vm, {acknowledged}, while_holding<DebtReport>(services, exchange.then(reply)));
+    services.node.owed_swaps(vm, seen, while_holding<DebtReport>(services, exchange.then(reply)));
   });
 }
 
-void list(const Services& services, const Exchange& exchange) { answer(services, exchange, std::nullopt); }
+void list(const Services& services, const Exchange& exchange) { answer(services, exchange, {}); }
+
+Result<Acknowledgement> read_acknowledgement(const Exchange& exchange) {
+  const std::optional<std::string> list = exchange.parameter("acknowledge_only");
+  if (!list)
+    return exchange.number("acknowledge").map([](uint64_t through) { return Acknowledgement{through}; });
+  if (exchange.parameter("acknowledge"))
+    return fail(Errc::invalid, "give acknowledge or acknowledge_only, not both");
+  std::vector<std::string> ids;
+  boost::split(ids, *list, boost::is_any_of(","));
+  if (ids.size() > kMostOwedListed)
+    return fail(Errc::invalid, "acknowledge_only takes at most {} ids", kMostOwedListed);
+  Acknowledgement seen;
+  for (const std::string& text : ids) {
+    const Result<uint64_t> id = parse_number(text, "each id of acknowledge_only");
+    if (!id) return pass_on(id);
+    seen.only.push_back(*id);
+  }
+  return seen;
+}
 
 void acknowledge(const Services& services, const Exchange& exchange) {
-  const Result<uint64_t> through = exchange.number("acknowledge");
-  through ? answer(services, exchange, *through) : exchange.refuse(through.error());
+  const Result<Acknowledgement> seen = read_acknowledgement(exchange);
+  seen ? answer(services, exchange, *seen) : exchange.refuse(seen.error());
 }
 
 }  // namespace
 
 void add_swap_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms/{vm}/swaps", on_core(services, list)});
-  router.add({"POST", "/v1/vms/{vm}/swaps", on_core(services, acknowledge), {"acknowledge"}});
+  router.add(
+      {"POST", "/v1/vms/{vm}/swaps", on_core(services, acknowledge), {"acknowledge", "acknowledge_only"}});
 }
 
 }  // namespace keel::host
