@@ -53,9 +53,9 @@ class Handler(BaseHTTPRequestHandler):
     answer = None
 
     def serve(self):
-        certificate = self.connection.getpeercert()
+        shown = self.connection.getpeercert()
         request = SimpleNamespace(method=self.command, path=self.path, headers=self.headers,
-                                  peer=self.client_address, subject=certificate and certificate["subject"][0][0][1],
+                                  peer=self.client_address, subject=shown and shown["subject"][0][0][1],
                                   body=self.rfile.read(int(self.headers.get("Content-Length", 0))))
         script = self.server.scripts[self.path]
         step = script.pop(0) if script else self.server.unscripted

@@ -65,7 +65,8 @@ class OauthBank(Receiver):
 
     def pay(self, request):
         """Each client has keys of its own."""
-        client, expiry = self.tokens.get(request.headers.get("Authorization", "").removeprefix("Bearer "), (0, 0))
+        token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        client, expiry = self.tokens.get(token, (None, 0))
         if self.is_down:
             return response(503, b"maintenance")
         with self.lock:

@@ -16,7 +16,8 @@ c, program, receiver, relay = outlets.c, outlets.program, outlets.receiver, outl
 callee_program, pair = test_vm_outlets.callee_program, test_vm_outlets.pair
 
 
-@pytest.mark.parametrize("status, state, told", [(503, "in_doubt", (504, "in-doubt")), (201, "answered", (201,))])
+@pytest.mark.parametrize("status, state, told",
+                         [(503, "in_doubt", (504, "in-doubt")), (201, "answered", (201,))])
 def test_giving_up_waits_for_the_running_attempt(c, relay, status, state, told):
     place = relay.place(response(503), gate := Gate(response(status)), outlet="keyed")
     with ThreadPoolExecutor() as pool:

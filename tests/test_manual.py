@@ -153,6 +153,7 @@ def test_a_host_takes_each_sample_of_settings(sample, tmp_path):
                            "pay.example.pem": "certificate.pem", "pay.example.key": "key.pem"}.items():
         shutil.copy(host / original, host / name)
     (host / "clearbank-token").write_text("Bearer abc\n")
+    (host / "clearbank-secret").write_text("abc\n")
     (host / "s3-credentials").write_text("aws_access_key_id=a\naws_secret_access_key=b\n")
     key = attempt("keel", "backup", "keygen", tmp_path / "key").stdout.strip()
     whole = blocks("docs/operations/configuration.md", "toml")[0]

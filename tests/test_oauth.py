@@ -68,7 +68,8 @@ def test_a_401_gets_one_more_try_with_a_new_token(relay, bank, outlet):
 
     place = relay.place(response(401), response(401), outlet=outlet)
     refused = relay.call(place, key="k")
-    assert (refused.verdict, len(place.arrivals), relay.calls()) == (NOT_SENT, 2, []) and "401" in refused.body
+    assert (refused.verdict, len(place.arrivals), relay.calls()) == (NOT_SENT, 2, [])
+    assert "401" in refused.body
     assert relay.call(place, key="k").verdict == (201,)
 
 
