@@ -12,8 +12,10 @@ using namespace std::string_view_literals;
 class Restart : public Scenario {
  protected:
   // The result lives as long as the test.
-  const std::optional<Result<>>& send(const RestartRequest& request) {
+  const std::optional<Result<>>& send(RestartRequest request) {
     auto& result = results_.emplace_back();
+    // A simulated guest makes no transfer of two swaps and keeps no books, so it needs nothing of the last.
+    request.with.program.environment.push_back(fmt::format("{}=1", declared::kReconcilesVariable));
     operate.send_restart("vm", request, [&result](const Result<>& answer) { result = answer; });
     return result;
   }

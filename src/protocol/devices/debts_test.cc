@@ -79,6 +79,18 @@ TEST_F(DebtsTest, WhatTheKernelHasForgottenIsCounted) {
   EXPECT_EQ(debts.count(), 100);
 }
 
+TEST_F(DebtsTest, NoSwapIsCountedTwice) {
+  for (int count = 0; count < 100; ++count) pay();
+  owing.last += 5;  // It asked again.
+  end(owing, false);
+  EXPECT_EQ(debts.count(), 100);
+  load();
+  pay();
+  journal.record(device::Issued{{"open", std::nullopt, "value"}});
+  end({}, false);
+  EXPECT_EQ(debts.count(), 102);
+}
+
 TEST_F(DebtsTest, AKernelWithoutARingGetsOneCountingEntry) {
   pay();
   pay();
