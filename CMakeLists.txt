@@ -9,7 +9,7 @@ foreach(folder
     src/base src/tcp src/protocol src/control src/storage src/files guest src/vm src/net src/etcd src/backup src/config src/client
     src/outlet src/gateway src/setup src/host src/bank src/cli
     examples/guests/settle examples/guests/ledger
-    lab/guests/load lab/guests/testing lab/storage_bench lab/cluster lab/bench lab/cli
+    lab/guests/load lab/guests/testing lab/storage_bench lab/tcp_rig lab/cluster lab/bench lab/cli
     packaging tests)
   add_subdirectory(${folder})
 endforeach()

@@ -13,7 +13,7 @@ from pathlib import Path
 ORDER = """include src/base src/tcp src/protocol src/control
     src/os src/net src/storage src/vm src/files guest src/etcd src/backup src/config src/client src/outlet
     src/setup src/gateway src/host src/bank src/cli examples
-    lab/guests lab/storage_bench lab/sim lab/cluster lab/bench lab/cli tests""".split()
+    lab/guests lab/storage_bench lab/tcp_rig lab/sim lab/cluster lab/bench lab/cli tests""".split()
 # The simulator replays these from a seed, so they get time, messages, storage and chance from their callers.
 DECISIONS = {"src/base", "src/tcp", "src/protocol", "src/control"}
 INCLUDE_PATHS = ["src", "lab", "guest", "include", "lab/guests"]

@@ -94,12 +94,14 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   Verdict take_in_syn_sent(const Segment& segment, Time now);
   Verdict take_syn_again(const Segment& segment, Listener* listener, Time now);
   Verdict take_ordinary(const Segment& segment, Position sequence, Listener* listener, Time now);
+  void take_unacceptable(const Segment& segment, Position sequence, Time now);
+  void take_ack(const Segment& segment, Position sequence, Position acknowledged, Time now);
   void take_syn(const Segment& syn, Time now);
   void take_reset(const Segment& segment, Time now);
   bool is_acceptable(const Segment& segment, Position sequence) const;
   bool shows_lost_past(const Segment& segment, Position acknowledged, Time now) const;
   bool find_user(Listener& listener);
-  void establish(const Segment& segment, Position sequence, Time now);
+  void establish(const Segment& segment, Time now);
   size_t window_of(const Segment& segment) const;
   void follow_fins();
   void challenge(Time now);

@@ -50,7 +50,7 @@ ControlBlock::Verdict ControlBlock::take_in_syn_sent(const Segment& segment, Tim
   } else if (segment.has(kSyn)) {
     take_syn(segment, now);
     if (segment.has(kAck)) {
-      establish(segment, receiver_.next(), now);
+      establish(segment, now);
       receiver_.acknowledge_by(now);
     } else {
       enter(State::syn_received);  // Both ends are opening at once.
@@ -94,11 +94,39 @@ void ControlBlock::challenge(Time now) {
   receiver_.acknowledge_by(challenged_at_);
 }
 
-// A segment that only touches the window has no new byte, but its ACK counts. Otherwise repeats that cross,
-// or a shut window, would hide ACKs for ever (RFC 9293, A.2).
+// A segment that only touches the window has no new byte, but its ACK counts (RFC 9293, A.2).
 bool ControlBlock::is_acceptable(const Segment& segment, Position sequence) const {
   const Position end = sequence + segment.payload.size() + (segment.has(kFin) ? 1 : 0);
   return end >= receiver_.next() && sequence <= std::max(receiver_.limit(), receiver_.next());
+}
+
+// After a window has shrunk, its peer may know of no number that is acceptable. If that happens both ways,
+// only the ACKs in such old segments can end it.
+void ControlBlock::take_unacceptable(const Segment& segment, Position sequence, Time now) {
+  const Position acknowledged = widen(segment.acknowledgment, sender_.unacknowledged());
+  const bool is_recent =
+      sequence < receiver_.next() && receiver_.next() - sequence <= commons_.settings.receive_buffer;
+  if (is_recent && segment.has(kAck) && !stamps_.is_stale(segment, now) &&
+      sender_.unacknowledged() < acknowledged && acknowledged <= sender_.next()) {
+    end_quiet(now);
+    take_ack(segment, sequence, acknowledged, now);
+    follow_fins();
+  }
+  if (segment.length() == 0 || !opened_) return challenge(now);
+  receiver_.refuse(sequence, segment.length());
+}
+
+void ControlBlock::take_ack(const Segment& segment, Position sequence, Position acknowledged, Time now) {
+  has_news_ |= acknowledged > sender_.unacknowledged();
+  // SND.WL1 stays behind any hole. The peer may never send so high a number again, until it learns of a
+  // window.
+  sender_.take({.sequence = std::min(sequence, receiver_.next()),
+                .acknowledged = acknowledged,
+                .window = window_of(segment),
+                .sacks = segment.sacks,
+                .bare = segment.length() == 0,
+                .sent_before = stamps_.echoed(segment, now)},
+               now);
 }
 
 // A blind attacker's guess must not end the connection, so one of two things has to vouch for the segment. If
@@ -125,7 +153,7 @@ bool ControlBlock::find_user(Listener& listener) {
   return hold_ != Hold::awaited && !carry_out_abort();
 }
 
-void ControlBlock::establish(const Segment& segment, Position sequence, Time now) {
+void ControlBlock::establish(const Segment& segment, Time now) {
   const std::optional<Time> echoed = stamps_.echoed(segment, now);
   std::optional<Duration> round_trip;
   if (!syn_repeated_) {
@@ -135,7 +163,7 @@ void ControlBlock::establish(const Segment& segment, Position sequence, Time now
   }
   sender_.open({.mss = mss(),
                 .window = window_of(segment),
-                .window_sequence = sequence,
+                .window_sequence = receiver_.next(),
                 .sack = sack_,
                 .round_trip = round_trip,
                 .timed_out = quiet_periods_ > 0},
@@ -148,13 +176,8 @@ void ControlBlock::establish(const Segment& segment, Position sequence, Time now
 ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Position sequence,
                                                   Listener* listener, Time now) {
   if (stamps_.in_use() && !segment.timestamps) return Verdict::done;  // RFC 7323, 3.2.
-  const bool is_bare = segment.payload.empty() && !segment.has(kFin);
   if (stamps_.is_stale(segment, now) || !is_acceptable(segment, sequence)) {
-    if (is_bare || !opened_) {
-      challenge(now);
-    } else {
-      receiver_.refuse(sequence, segment.length());
-    }
+    take_unacceptable(segment, sequence, now);
     return Verdict::done;
   }
   if (!segment.has(kAck)) return Verdict::done;
@@ -163,7 +186,7 @@ ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Positi
   if (state_ == State::syn_received) {
     if (acknowledged != sender_.next()) return Verdict::answer_with_reset;
     if (hold_ == Hold::awaited && !find_user(*listener)) return Verdict::done;
-    establish(segment, sequence, now);
+    establish(segment, now);
   }
   if (acknowledged > sender_.next() && shows_lost_past(segment, acknowledged, now)) {
     finish(Failure::went_back);
@@ -176,21 +199,15 @@ ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Positi
 
   if (sequence <= receiver_.acknowledged()) stamps_.note(segment, now);
   if (state_ != State::time_wait || segment.has(kFin)) end_quiet(now);
-  has_news_ |= acknowledged > sender_.unacknowledged();
-  sender_.take({.sequence = sequence,
-                .acknowledged = acknowledged,
-                .window = window_of(segment),
-                .sacks = segment.sacks,
-                .bare = is_bare,
-                .sent_before = stamps_.echoed(segment, now)},
-               now);
+  take_ack(segment, sequence, acknowledged, now);
 
   const bool has_new_bytes = !segment.payload.empty() && sequence + segment.payload.size() > receiver_.next();
   if (has_new_bytes && hold_ == Hold::closed && !receiver_.finished()) {
     fail_with_reset(Failure::aborted);  // Nobody will read them (RFC 9293, 3.6.1).
     return Verdict::done;
   }
-  if (!is_bare) receiver_.take(sequence, segment.payload, segment.has(kFin), user_, now);
+  if (!segment.payload.empty() || segment.has(kFin))
+    receiver_.take(sequence, segment.payload, segment.has(kFin), user_, now);
   follow_fins();
   return Verdict::done;
 }

@@ -1,6 +1,5 @@
 #include "tcp/packet.h"
 
-#include <algorithm>
 #include <cstring>
 
 #include "base/result.h"
@@ -193,8 +192,8 @@ Packet::Packet(const Segment& segment, const Pieces& payload)
 }
 
 void Packet::copy_to(char* out) const {
-  out = std::ranges::copy(headers(), out).out;
-  for (const std::string_view piece : payload_) out = std::ranges::copy(piece, out).out;
+  out += headers().copy(out, headers_size_);
+  for (const std::string_view piece : payload_) out += piece.copy(out, piece.size());
 }
 
 std::string Packet::bytes() const {

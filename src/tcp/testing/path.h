@@ -44,6 +44,14 @@ struct Troubles {
   bool hides_scale = false;
 };
 
+// What a router answers, if the segment does not fit.
+inline std::optional<std::string> too_large(std::string_view packet, uint16_t mtu) {
+  if (packet.size() <= mtu) return std::nullopt;
+  const auto segment = std::get<Segment>(parse(packet));
+  return build({segment.destination.address, Unreachable::kTooLarge, mtu, segment.source, segment.destination,
+                segment.sequence});
+}
+
 class Path {
  public:
   Path(const Troubles& troubles, Chance& chance) : troubles_(troubles), chance_(chance) {}

@@ -267,13 +267,8 @@ class World {
   }
 
   void send(size_t from, std::string packet) {
-    if (packet.size() > path_mtu_) {
-      const auto segment = std::get<Segment>(parse(packet));
-      return sides_.at(from).inbound->send(
-          tcp::build(Unreachable{9, Unreachable::kTooLarge, path_mtu_, segment.source, segment.destination,
-                                 segment.sequence}),
-          now_);
-    }
+    if (auto error = too_large(packet, path_mtu_))
+      return sides_.at(from).inbound->send(*std::move(error), now_);
     if (from != kGuest || !scenario_.failovers || !scenario_.holds_output) {
       sides_.at(1 - from).inbound->send(std::move(packet), now_);
     } else if (!doom_) {
