@@ -11,8 +11,8 @@ from pathlib import Path
 
 # From the bottom up. A folder may include its own files, and those of the folders before it.
 ORDER = """include src/base src/tcp src/protocol src/control
-    src/os src/net src/storage src/vm src/files guest src/etcd src/backup src/config src/client src/outlet
-    src/setup src/gateway src/host src/bank src/cli examples
+    src/os src/net src/storage src/vm src/files guest src/etcd src/backup src/config src/client src/tunnel
+    src/outlet src/setup src/gateway src/host src/bank src/cli examples
     lab/guests lab/storage_bench lab/sim lab/cluster lab/bench lab/cli tests""".split()
 # The simulator replays these from a seed, so they get time, messages, storage and chance from their callers.
 DECISIONS = {"src/base", "src/tcp", "src/protocol", "src/control"}

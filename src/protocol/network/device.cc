@@ -134,7 +134,7 @@ Selection* Device::room_for(const TunnelId& tunnel, const HostId* edge, size_t b
       uncut_, [&](const Parcel& each) { return each.exit.edge == edge && each.exit.tunnel == tunnel; });
   if (parcel == uncut_.end()) {
     if (tunnel && !tunnels_.contains(tunnel)) return nullptr;
-    parcel = uncut_.insert(parcel, {{tunnel, edge}});
+    parcel = uncut_.insert(parcel, Parcel{Exit{tunnel, edge}});
   }
   held_bytes_ += bytes;
   uncut_bytes_ += bytes;

@@ -72,7 +72,8 @@ void Edge::on(Outbound outbound) {
     return;
   }
   const auto owner = addresses_.find(vm.filter.rules().address);
-  if (owner != addresses_.end() && owner->second == outbound.vm) hooks_.write(std::move(outbound.packets));
+  if (owner != addresses_.end() && owner->second == outbound.vm)
+    hooks_.write(outbound.vm, std::move(outbound.packets));
 }
 
 bool Edge::lets_in(Vm& vm, const Arrival& arrival, const TunnelId& tunnel, size_t bytes, Time now) {
@@ -81,14 +82,14 @@ bool Edge::lets_in(Vm& vm, const Arrival& arrival, const TunnelId& tunnel, size_
 }
 
 // Each VM's packets are copied to batches of its own, so that keeping them keeps nothing else.
-void Edge::from_network(const Bytes& packets) {
+void Edge::from_network(std::string_view packets) {
   const Time now = hooks_.now();
   std::map<VmId, std::string> batches;
   const auto finish = [this](VmId id, std::string& batch) {
     if (!batch.empty()) forward(id, Bytes(std::string(batch)));
     batch.clear();
   };
-  for (std::string_view rest = packets.view(); const auto packet = take_record(rest);) {
+  while (const auto packet = take_record(packets)) {
     const std::optional<Arrival> arrival = read_arrival(*packet);
     const auto owner = arrival ? addresses_.find(arrival->to) : addresses_.end();
     if (owner == addresses_.end() || !lets_in(vms_.at(owner->second), *arrival, {}, packet->size(), now))

@@ -40,7 +40,7 @@ class Edge {
     std::function<Time()> now;
     std::function<void(const HostId& primary, Inbound)> send;
     std::function<void(const HostId& primary, Attachment)> attach;
-    std::function<void(Bytes packets)> write;  // To the hosts' network.
+    std::function<void(VmId from, Bytes packets)> write;  // To the hosts' network.
   };
 
   explicit Edge(Hooks hooks) : hooks_(std::move(hooks)) {}
@@ -48,7 +48,7 @@ class Edge {
   void tick();
   void on(const HostId& primary, const Announcement& announcement);
   void on(Outbound outbound);
-  void from_network(const Bytes& packets);
+  void from_network(std::string_view packets);
 
   // Gives the guest's address. The mouth is used until `close_tunnel`, or until its own `close`.
   Result<Ipv4> open_tunnel(const Attachment& attachment, TunnelMouth& mouth);

@@ -37,38 +37,40 @@ class TheEdge : public testing::Test {
   Result<Ipv4> open(Mouth& mouth, uint64_t attempt = 1, const TunnelId& tunnel = kTunnel) {
     return edge_.open_tunnel({VmId{1}, tunnel, attempt, {{80}}}, mouth);
   }
+  void arrive(const Bytes& packets) { edge_.from_network(packets.view()); }
   Lines seen() { return std::exchange(seen_, {}); }
 
   Rules rules_ = rules({"80:from=10.9.0.0/24,client:branch"}, {});
   Time now_{};
   Lines seen_;
-  Edge edge_{{.now = [this] { return now_; },
-              .send =
-                  [this](const HostId& primary, const Inbound& in) {
-                    for (const std::string& each : records(in.packets))
-                      seen_.push_back(fmt::format("{} at {}: {}", in.vm, primary, segment_of(each).payload));
-                  },
-              .attach =
-                  [this](const HostId& primary, const Attachment& each) {
-                    seen_.push_back(fmt::format("attach {} at {}", each.attempt, primary));
-                  },
-              .write = [this](const Bytes& packets) { seen_.push_back("write " + records(packets).at(0)); }}};
+  Edge edge_{
+      {.now = [this] { return now_; },
+       .send =
+           [this](const HostId& primary, const Inbound& in) {
+             for (const std::string& each : records(in.packets))
+               seen_.push_back(fmt::format("{} at {}: {}", in.vm, primary, segment_of(each).payload));
+           },
+       .attach =
+           [this](const HostId& primary, const Attachment& each) {
+             seen_.push_back(fmt::format("attach {} at {}", each.attempt, primary));
+           },
+       .write = [this](VmId, const Bytes& packets) { seen_.push_back("write " + records(packets).at(0)); }}};
 };
 
 TEST_F(TheEdge, PassesEachVmsPacketsToItsPrimaryAndDropsTheRestInSilence) {
   announce(1, "a", 1);
   announce(2, "b", 1);
-  edge_.from_network(batch({to_vm(1, "one"), to_vm(3, "nobody's"), to_vm(2, "two"), "junk", to_vm(1, "three"),
-                            packet(at("10.9.0.1", 1), {kGuest, 81}, tcp::kSyn),
-                            packet(at("10.9.1.1", 1), {kGuest, 80}, tcp::kAck),
-                            packet({tunnel_source(7), 1}, {kGuest, 80}, tcp::kSyn)}));
+  arrive(batch({to_vm(1, "one"), to_vm(3, "nobody's"), to_vm(2, "two"), "junk", to_vm(1, "three"),
+                packet(at("10.9.0.1", 1), {kGuest, 81}, tcp::kSyn),
+                packet(at("10.9.1.1", 1), {kGuest, 80}, tcp::kAck),
+                packet({tunnel_source(7), 1}, {kGuest, 80}, tcp::kSyn)}));
   EXPECT_THAT(seen(), ElementsAre("1 at a: one", "1 at a: three", "2 at b: two"));
 }
 
 TEST_F(TheEdge, HeedsNoOlderGeneration) {
   announce(1, "b", 2);
   announce(1, "a", 1, 9);
-  edge_.from_network(batch({to_vm(1, "in")}));
+  arrive(batch({to_vm(1, "in")}));
   for (const uint64_t generation : {1, 2, 3})
     edge_.on(Outbound{VmId{1}, Generation{generation}, {}, batch({std::to_string(generation)})});
   edge_.on(Outbound{VmId{2}, Generation{1}, {}, batch({"unannounced"})});
@@ -77,8 +79,8 @@ TEST_F(TheEdge, HeedsNoOlderGeneration) {
 
 TEST_F(TheEdge, GivesTheLastPacketsAgainToEachGuestThatStarts) {
   announce(1, "a", 1);
-  edge_.from_network(batch({to_vm(1, "one")}));
-  edge_.from_network(batch({to_vm(1, "two")}));
+  arrive(batch({to_vm(1, "one")}));
+  arrive(batch({to_vm(1, "two")}));
   seen();
   announce(1, "a", 1);
   announce(1, "b", 2, 0);
@@ -97,20 +99,20 @@ TEST_F(TheEdge, GivesTheLastPacketsAgainToEachGuestThatStarts) {
 TEST_F(TheEdge, AVmThatTakesOverAnAddressGetsNoneOfTheOthersPackets) {
   rules_.address = kGuest + 8;
   announce(1, "a", 5);
-  edge_.from_network(batch({to_vm(9, "old")}));
+  arrive(batch({to_vm(9, "old")}));
   announce(2, "b", 1);
-  edge_.from_network(batch({to_vm(9, "new")}));
+  arrive(batch({to_vm(9, "new")}));
   edge_.on(Outbound{VmId{1}, Generation{5}, {}, batch({"late"})});
   EXPECT_THAT(seen(), ElementsAre("1 at a: old", "2 at b: new"));
 
   now_ += Edge::kForgetAfter + 1s;
   announce(2, "b", 1);
   edge_.tick();
-  edge_.from_network(batch({to_vm(9, "still")}));
+  arrive(batch({to_vm(9, "still")}));
   EXPECT_THAT(seen(), ElementsAre("2 at b: still"));
   now_ += Edge::kForgetAfter + 1s;
   edge_.tick();
-  edge_.from_network(batch({to_vm(9, "gone")}));
+  arrive(batch({to_vm(9, "gone")}));
   EXPECT_THAT(seen(), IsEmpty());
   EXPECT_EQ(edge_.kept_bytes(), 0);
 }
@@ -118,13 +120,13 @@ TEST_F(TheEdge, AVmThatTakesOverAnAddressGetsNoneOfTheOthersPackets) {
 TEST_F(TheEdge, AFloodTakesNothingFromAnotherVm) {
   announce(1, "a", 1);
   announce(2, "a", 1);
-  edge_.from_network(batch({to_vm(2, "before")}));
-  edge_.from_network(batch(Lines(50'000, to_vm(1, "", tcp::kSyn))));
+  arrive(batch({to_vm(2, "before")}));
+  arrive(batch(Lines(50'000, to_vm(1, "", tcp::kSyn))));
   EXPECT_THAT(seen(), SizeIs(1 + Rations::kOpeningsAtOnce / 2));
-  edge_.from_network(batch(Lines(200'000, to_vm(1, ""))));
+  arrive(batch(Lines(200'000, to_vm(1, ""))));
   EXPECT_LE(seen().size(), Rations::kPacketsAtOnce);
   EXPECT_LE(edge_.kept_bytes(), Edge::kMostKeptBytes + KiB);
-  edge_.from_network(batch({to_vm(2, "after", tcp::kSyn)}));
+  arrive(batch({to_vm(2, "after", tcp::kSyn)}));
   announce(2, "b", 2);
   EXPECT_THAT(seen(), ElementsAre("2 at a: after", "2 at b: before", "2 at b: after"));
 }
@@ -133,7 +135,7 @@ TEST_F(TheEdge, WhatIsKeptIsBoundedHoweverManyVmsThereAre) {
   const std::string payload(60'000, 'x');
   for (uint32_t vm = 1; vm <= 300; ++vm) {
     announce(vm, "a", 1);
-    edge_.from_network(batch(Lines(10, to_vm(vm, payload))));
+    arrive(batch(Lines(10, to_vm(vm, payload))));
     seen();
   }
   edge_.tick();

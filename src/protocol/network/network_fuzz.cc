@@ -56,7 +56,7 @@ class World {
     while (!input_.empty()) {
       const uint8_t step = byte();
       if (step % 8 < 3) holder_->take_epoch(batch({record(true), record(true)}));
-      if (step % 8 == 3 || step % 8 == 4) edge_.from_network(batch({record(false)}));
+      if (step % 8 == 3 || step % 8 == 4) edge_.from_network(batch({record(false)}).view());
       // As from an edge that has older rules.
       if (step % 8 == 5) receive({kVm, step < 128 ? kTunnel : TunnelId{}, batch({record(false)})});
       if (step % 8 == 6) commit();

@@ -1,0 +1,101 @@
+#include "tunnel/splice.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace keel::tunnel {
+namespace {
+
+void set_linger(const Socket& socket, linger value) {
+  ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &value, sizeof value);
+}
+
+}  // namespace
+
+void reset_when_closed(const Socket& socket) { set_linger(socket, {.l_onoff = 1, .l_linger = 0}); }
+
+Splice::Splice(std::unique_ptr<Socket> socket, Buffers& buffers, std::function<void(Splice&)> stir)
+    : socket_(std::move(socket)), buffers_(buffers), stir_(std::move(stir)) {
+  reset_when_closed(*socket_);
+}
+
+Splice::~Splice() {
+  if (connection_ != nullptr) connection_->abort();
+}
+
+void Splice::join(tcp::Connection& connection) {
+  connection_ = &connection;
+  connection.set_options({.no_delay = true});  // The local program's own TCP has gathered what it wanted to.
+  stir();
+}
+
+void Splice::stir() {
+  if (!std::exchange(is_stirred_, true)) stir_(*this);
+}
+
+bool Splice::take(std::string_view bytes) {
+  if (unwritten_.empty()) unwritten_.swap(buffers_.spare);
+  unwritten_ += bytes;
+  stir();
+  return true;
+}
+
+bool Splice::work() {
+  is_stirred_ = false;
+  if (to_local_ == Flow::open) to_local_ = write_local();
+  if (to_local_ == Flow::broken || connection_->failure()) return false;
+  if (from_local_ == Flow::open) from_local_ = read_local();
+  if (from_local_ == Flow::broken) return false;
+  if (from_local_ == Flow::open || to_local_ == Flow::open) return true;
+  // Both have ended in order. The stack and the kernel each go on delivering what they have.
+  std::exchange(connection_, nullptr)->close();
+  set_linger(*socket_, {});
+  return false;
+}
+
+Splice::Flow Splice::write_local() {
+  if (!unwritten_.empty() && !awaits_writable_) {
+    const ssize_t count =
+        ::send(socket_->descriptor(), &unwritten_[written_], unwritten_.size() - written_, MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN) return Flow::broken;
+    if (count > 0) connection_->note_read(count);
+    written_ += std::max<ssize_t>(count, 0);
+    if (written_ >= unwritten_.size() - written_) unwritten_.erase(0, std::exchange(written_, 0));
+    if (unwritten_.empty()) {
+      if (unwritten_.capacity() > buffers_.spare.capacity()) unwritten_.swap(buffers_.spare);
+      unwritten_.shrink_to_fit();
+    } else {
+      awaits_writable_ = true;
+      socket_->when_writable([this] {
+        awaits_writable_ = false;
+        stir();
+      });
+    }
+  }
+  if (!unwritten_.empty() || !connection_->peer_finished() || connection_->failure()) return Flow::open;
+  return ::shutdown(socket_->descriptor(), SHUT_WR) == 0 ? Flow::ended : Flow::broken;
+}
+
+// With no room it stops reading, and `changed` follows when there is some.
+Splice::Flow Splice::read_local() {
+  if (!unsent_.empty()) unsent_.erase(0, connection_->write(unsent_));
+  const size_t room = std::min(connection_->room(), buffers_.for_reading.size());
+  if (!connection_->opened() || !unsent_.empty() || room == 0 || awaits_readable_) return Flow::open;
+  const ssize_t count = ::recv(socket_->descriptor(), buffers_.for_reading.data(), room, 0);
+  if (count < 0 && errno != EAGAIN) return Flow::broken;
+  if (count == 0) {
+    connection_->shut_down();
+    return Flow::ended;
+  }
+  const std::string_view bytes(buffers_.for_reading.data(), std::max<ssize_t>(count, 0));
+  unsent_ = bytes.substr(connection_->write(bytes));
+  awaits_readable_ = true;
+  socket_->when_readable([this] {
+    awaits_readable_ = false;
+    stir();
+  });
+  return Flow::open;
+}
+
+}  // namespace keel::tunnel
