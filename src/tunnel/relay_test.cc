@@ -104,6 +104,14 @@ TEST_F(Tunnel, AThousandConnectionsOutliveTheirHostAndTheirPrimary) {
   EXPECT_TRUE(eventually([&] { return cluster_.open_connections() == 0; }));
 }
 
+TEST_F(Tunnel, LeavesAHostThatIsCutOffFromThePrimary) {
+  Command command(as_operator(), {kEcho});
+  const Peer peer = command.connect(kEcho);
+  ASSERT_TRUE(echoes(peer));
+  cluster_.cut_off(host_with_tunnel());
+  EXPECT_TRUE(echoes(peer));
+}
+
 TEST_F(Tunnel, WaitsOutTheLossOfEveryHost) {
   Client::Options options = as_operator();
   options.first_patience = 2s;

@@ -36,7 +36,8 @@ Cluster::~Cluster() { thread_.stop(); }
 
 void Cluster::start_host(size_t index) {
   Host& host = hosts_[index].emplace();
-  const auto pass = [this, index](const HostId& primary, auto message) {
+  const auto pass = [this, index, &host](const HostId& primary, auto message) {
+    if (host.is_cut_off) return;
     to_device(primary, [index, message](Device& device) { device.on(id_of(index), message); });
   };
   const auto write = [&host](VmId vm, Bytes packets) {
@@ -86,7 +87,7 @@ void Cluster::read_request(Host& host, Visitor& visitor) {
 
 void Cluster::to_edge(size_t host, std::function<void(Edge&)> message) {
   run_soon(executor_, [this, host, message = std::move(message)] {
-    if (hosts_[host] && !hosts_[host]->is_frozen) message(*hosts_[host]->edge);
+    if (hosts_[host] && !hosts_[host]->is_cut_off) message(*hosts_[host]->edge);
   });
 }
 
@@ -139,7 +140,9 @@ void Cluster::run_guest() {
 
 void Cluster::tick() {
   if (holder_) holder_->device().tick();
-  for (size_t host = 0; host < kHosts; ++host) to_edge(host, &Edge::tick);
+  for (std::optional<Host>& host : hosts_) {
+    if (host) host->edge->tick();
+  }
   tick_timer_.after(50ms, [this] { tick(); });
 }
 
@@ -170,10 +173,14 @@ void Cluster::freeze(size_t index) {
       if (is_socket && local.sin_family == AF_INET && ntohs(local.sin_port) == addresses_[index].port)
         host.unanswered.emplace_back(::dup(descriptor));
     }
-    host.is_frozen = true;
+    host.is_frozen = host.is_cut_off = true;
     host.visitors.clear();
     host.server.reset();
   });
+}
+
+void Cluster::cut_off(size_t host) {
+  run_on(executor_, [&] { hosts_[host]->is_cut_off = true; });
 }
 
 void Cluster::revive(size_t host) {

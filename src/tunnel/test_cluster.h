@@ -45,7 +45,8 @@ class Cluster {
   // A host that is killed closes its connections, and refuses new ones. A frozen one answers nothing.
   void kill(size_t host);
   void freeze(size_t host);
-  void revive(size_t host);  // With no memory of its past.
+  void cut_off(size_t host);  // From the primary, but not from commands.
+  void revive(size_t host);   // With no memory of its past.
   // Another host becomes the primary. All that was on its way to or from the guest is lost.
   void fail_over(Duration outage);
   void replace_vm();
@@ -70,6 +71,7 @@ class Cluster {
     std::map<const Visitor*, std::shared_ptr<Visitor>> visitors;
     std::unique_ptr<Listener> listener;
     bool is_frozen = false;
+    bool is_cut_off = false;
     std::vector<Descriptor> unanswered;  // While it is frozen.
   };
 

@@ -112,6 +112,9 @@ void time_tunnel(const keel::test::Authority& authority, size_t mtu) {
   time_stalls(
       connect, "its host is frozen", [&] { cluster.freeze(host = cluster.host_with_tunnel().value()); },
       revive);
+  time_stalls(
+      connect, "its host is cut off", [&] { cluster.cut_off(host = cluster.host_with_tunnel().value()); },
+      revive);
   time_stalls(connect, "a failover of 250 ms", [&] { cluster.fail_over(250ms); });
 }
 

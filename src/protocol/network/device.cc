@@ -76,7 +76,9 @@ void Device::tick() {
   const Time now = hooks_.now();
   names_.tick(now);
   std::erase_if(tunnels_, [&](const auto& each) { return now - each.second.heard_at > kAttachmentLasts; });
-  if (now - announced_at_ >= kAnnounceEvery && !filter_.rules().empty()) announce();
+  const bool is_due = now - announced_at_ >= (tunnels_.empty() ? kAnnounceEvery : kAnnounceToTunnelsEvery);
+  // A primary that is cut off would otherwise keep the tunnels of its own host from going to its heir.
+  if (is_due && !filter_.rules().empty() && hooks_.is_leased()) announce();
 }
 
 void Device::announce() {

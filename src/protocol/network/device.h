@@ -21,7 +21,7 @@ class Device {
   static constexpr size_t kReleaseCharge = 8 * KiB;
   static constexpr size_t kMostTunnels = 64;
   static constexpr size_t kMostInvitations = 2 * Rations::kOpeningsAtOnce;
-  static constexpr Duration kAnnounceEvery = 1s;
+
   static constexpr Duration kAttachmentLasts = 5 * kAnnounceEvery;
 
   // None of these may call the device, but for the actions and answers that they are given.

@@ -434,7 +434,7 @@ TEST_F(NetworkDevice, ADialWaitsForATunnelAndTakesTheNewest) {
   EXPECT_THAT(emit({syn}), ElementsAre(Pair("far/9", syn)));
 }
 
-TEST_F(NetworkDevice, AnnouncesItselfAgainAndAgainUnlessItHasNoRules) {
+TEST_F(NetworkDevice, AnnouncesItselfAgainAndAgainWhileItHasRulesAndALease) {
   ASSERT_THAT(announced_, SizeIs(1));
   for (int tick = 0; tick < 30; ++tick) {
     now_ += 100ms;
@@ -442,7 +442,15 @@ TEST_F(NetworkDevice, AnnouncesItselfAgainAndAgainUnlessItHasNoRules) {
   }
   EXPECT_THAT(announced_,
               testing::AllOf(SizeIs(4), testing::Each(testing::FieldsAre(vm_, generation_, 1, rules_))));
-  announced_.clear();
+  attach(kTunnel, kNear);
+  now_ += kAnnounceToTunnelsEvery;
+  device().tick();
+  EXPECT_THAT(std::exchange(announced_, {}), SizeIs(5));
+  is_leased_ = false;
+  now_ += 1s;
+  device().tick();
+  is_leased_ = true;
+  delivered_.clear();
   rules_ = {};
   start({});
   now_ += 1h;

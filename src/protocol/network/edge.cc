@@ -16,7 +16,9 @@ void Edge::tick() {
   for (auto next = vms_.begin(); next != vms_.end();) {
     auto& [id, vm] = *next;
     const Duration silence = now - vm.announced_at;
-    if (silence > kTunnelsLeaveAfter) close_tunnels(vm, [](const Attachment&) { return unheard(); });
+    close_tunnels(vm, [&](const Tunnel& each) {
+      return std::min(silence, now - each.opened_at) > kTunnelsLeaveAfter ? unheard() : Result<>();
+    });
     if (silence > kForgetAfter) release_address(id, vm);
     trim(vm);
     next = silence > kForgetAfter ? vms_.erase(next) : std::next(next);
@@ -45,16 +47,16 @@ void Edge::set_rules(VmId id, Vm& vm, const Rules& rules) {
     release_address(id, vm);
     vm.kept.clear();
     vm.kept_bytes = 0;
-    close_tunnels(vm,
-                  [](const Attachment&) { return fail(Errc::unavailable, "the VM's address has changed"); });
+    close_tunnels(vm, [](const Tunnel&) { return fail(Errc::unavailable, "the VM's address has changed"); });
   }
   // An address passes to another VM only when the first has given it back, and then that announces it no
   // more.
   if (rules.address != 0) addresses_[rules.address] = id;
   if (rules == vm.filter.rules()) return;
   vm.filter = Filter(rules, 0, {});  // The primary knows the rest, and looks again.
-  close_tunnels(
-      vm, [&](const Attachment& each) { return vm.filter.check_tunnel(each.tunnel.holder, each.uses); });
+  close_tunnels(vm, [&](const Tunnel& each) {
+    return vm.filter.check_tunnel(each.attachment.tunnel.holder, each.attachment.uses);
+  });
 }
 
 void Edge::release_address(VmId id, const Vm& vm) {
@@ -124,19 +126,21 @@ size_t Edge::kept_bytes() const {
 Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth) {
   KEEL_ASSERT(attachment.tunnel);
   const auto found = vms_.find(attachment.vm);
-  if (found == vms_.end() || hooks_.now() - found->second.announced_at > kTunnelsLeaveAfter) return unheard();
+  if (found == vms_.end() || hooks_.now() - found->second.announced_at > kTunnelsRefusedAfter)
+    return unheard();
   Vm& vm = found->second;
   if (const Result<> allowed = vm.filter.check_tunnel(attachment.tunnel.holder, attachment.uses); !allowed)
     return pass_on(allowed);
-  close_tunnels(vm, [&](const Attachment& each) -> Result<> {
-    if (each.tunnel != attachment.tunnel || each.attempt >= attachment.attempt) return {};
+  close_tunnels(vm, [&](const Tunnel& each) -> Result<> {
+    if (each.attachment.tunnel != attachment.tunnel || each.attachment.attempt >= attachment.attempt)
+      return {};
     return fail(Errc::unavailable, "the tunnel has been dialled again");
   });
   if (vm.tunnels.contains(attachment.tunnel))
     return fail(Errc::unavailable, "the tunnel has been dialled again");
   if (vm.tunnels.size() >= kMostTunnels)
     return fail(Errc::busy, "a VM may have {} tunnels at most", kMostTunnels);
-  vm.tunnels[attachment.tunnel] = {attachment, &mouth};
+  vm.tunnels[attachment.tunnel] = {attachment, &mouth, hooks_.now()};
   hooks_.attach(vm.primary, attachment);
   return vm.filter.rules().guest_address();
 }
@@ -158,9 +162,9 @@ void Edge::close_tunnel(VmId id, const TunnelId& tunnel) {
   KEEL_ASSERT(vms_.at(id).tunnels.erase(tunnel) == 1);
 }
 
-void Edge::close_tunnels(Vm& vm, const std::function<Result<>(const Attachment&)>& check) {
+void Edge::close_tunnels(Vm& vm, const std::function<Result<>(const Tunnel&)>& check) {
   std::erase_if(vm.tunnels, [&](const auto& each) {
-    const Result<> verdict = check(each.second.attachment);
+    const Result<> verdict = check(each.second);
     if (!verdict) each.second.mouth->close(verdict.error());
     return !verdict;
   });

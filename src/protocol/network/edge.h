@@ -31,7 +31,8 @@ class Edge {
   static constexpr size_t kBatchCharge = 128;        // What a batch counts besides its bytes.
   static constexpr size_t kLargestBatch = 64 * KiB;  // Before its last packet.
   // With no announcement for so long, this host may be cut off, and tunnels are sent to another.
-  static constexpr Duration kTunnelsLeaveAfter = 3s;
+  static constexpr Duration kTunnelsLeaveAfter = 4 * kAnnounceToTunnelsEvery;
+  static constexpr Duration kTunnelsRefusedAfter = 3 * kAnnounceEvery;
   static constexpr Duration kForgetAfter = 1h;  // By then no peer waits.
   static constexpr size_t kMostTunnels = 64;    // For one VM.
 
@@ -61,6 +62,7 @@ class Edge {
   struct Tunnel {
     Attachment attachment;
     TunnelMouth* mouth = nullptr;
+    Time opened_at;
   };
 
   struct Vm {
@@ -80,7 +82,7 @@ class Edge {
   static bool lets_in(Vm& vm, const Arrival& arrival, const TunnelId& tunnel, size_t bytes, Time now);
   void forward(VmId id, const Bytes& packets);
   void trim(Vm& vm) const;
-  static void close_tunnels(Vm& vm, const std::function<Result<>(const Attachment&)>& check);
+  static void close_tunnels(Vm& vm, const std::function<Result<>(const Tunnel&)>& check);
 
   const Hooks hooks_;
   std::map<VmId, Vm> vms_;

@@ -174,6 +174,12 @@ TEST_F(TheEdge, ClosesATunnelThatIsDialledAgainCutOffOrNoLongerAllowed) {
   now_ += Edge::kTunnelsLeaveAfter + 1ms;
   edge_.tick();
   EXPECT_THAT(mouths[1].heard, ElementsAre("this host does not hear the VM's primary"));
+  // A VM with no tunnel is announced less often, so a new one gets its own time.
+  ASSERT_TRUE(open(mouths[2], 4));
+  edge_.tick();
+  EXPECT_THAT(mouths[2].heard, IsEmpty());
+  edge_.close_tunnel(VmId{1}, kTunnel);
+  now_ += Edge::kTunnelsRefusedAfter;
   EXPECT_FALSE(open(mouths[2], 4));
 
   announce(1, "a", 1);

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "protocol/network/rules.h"
 
 namespace keel::network {
@@ -32,6 +33,11 @@ struct Announcement {
   uint64_t starts = 0;  // Of the guest in this generation. Packets that came before the latest may be lost.
   Rules rules;
 };
+
+// An announcement may be lost, and a host may have started since. By its absence an edge also learns that it
+// is cut off, which is urgent only for the tunnels that end there.
+inline constexpr Duration kAnnounceEvery = 1s;
+inline constexpr Duration kAnnounceToTunnelsEvery = 250ms;
 
 // To the primary, after each announcement: the tunnel ends at the sender.
 struct Attachment {
