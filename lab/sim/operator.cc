@@ -158,7 +158,26 @@ void Operator::set_hosts(const std::string& vm, std::vector<HostId> hosts) {
 
 void Operator::set_running(const std::string& vm, bool run) {
   world_.sim.trace("operator: {} {}", run ? "start" : "stop", vm);
-  change_goal(vm, [run](const VmRecord&, Goal& goal) { goal.run = run; });
+  const std::shared_ptr<Command> earlier = std::exchange(run_commands_[vm], std::make_shared<Command>());
+  if (earlier) earlier->wanted = false;
+  // The earlier one may be on its way to the lease store, unless it has been answered.
+  send_run_command(vm, run, run_commands_[vm], /*fences=*/earlier && !earlier->answered);
+}
+
+// As through the API: a command that its operator has given up changes nothing any more.
+void Operator::send_run_command(const std::string& vm, bool run, const std::shared_ptr<Command>& command,
+                                bool fences) {
+  Host& host = world_.any_host();
+  host.run([&host, vm, run, command, fences] {
+    const auto changed = [run, command](const VmRecord& record) -> Result<Goal> {
+      if (!command->wanted) return fail(Errc::unavailable, "the operator has gone");
+      Goal goal = record.goal;
+      if (!goal.deleted) goal.run = run;
+      return goal;
+    };
+    const auto done = [command](const Result<VmRecord>& made) { command->answered |= made.has_value(); };
+    host.node().change_goal(vm, changed, done, fences);
+  });
 }
 
 RestartRequest Operator::restart_request(const std::string& vm, Prelude prelude) {
@@ -193,10 +212,10 @@ void Operator::acknowledge_whenever_held(const std::string& vm) {
     if (!status || !status->held) return;
     Host& host = world_.host(find(vm)->record().holder);
     host.run([this, &host, vm] {
-      host.node().owed_swaps(vm, std::nullopt, [this, &host, vm](const Result<DebtReport>& owed) {
+      host.node().owed_swaps(vm, {}, [this, &host, vm](const Result<DebtReport>& owed) {
         if (!owed || !owed->holds_program) return;
         if (owed->ended.empty()) world_.sim.fail("a program is held, though nothing is owed");
-        host.run([&host, vm, through = owed->through] { host.node().owed_swaps(vm, through, kIgnore); });
+        host.run([&host, vm, through = owed->through] { host.node().owed_swaps(vm, {through}, kIgnore); });
       });
     });
   });
