@@ -6,4 +6,8 @@ The trial took a stopped VM for one at rest, and went on to time its answers.
 The real API drops a command whose client has gone, and writes even an unchanged goal so that nothing earlier can land after it. The simulated operator now does the same, and a stopped VM is not at rest.
 No limit, load or seed changed.
 
-Seed 102030052 had been reported to leave a VM silent for good, on 46643bc4. It has passed on every later commit that was tried.
+## Seed 102030052
+
+It fails on 46643bc4, and 06ba34ec sends it another way. There, damage destroyed the end of the primary's log, and both other replicas became suspect, so the operator recovered the VM by force.
+The surviving checkpoint had a swap open, under a number that the bank had applied. After a forced recovery nothing shows that the two are the same swap, so the VM halted, as it must.
+The remedy is an export and an import, which the simulated operator does not know. So a rare seed can still end in that way, with the reason in the VM's status.

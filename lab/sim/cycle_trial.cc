@@ -127,6 +127,7 @@ class CycleTrial {
     for (const std::string& name : ring_) {
       if (const std::string why = world_.unsettled(vm(name)); !why.empty())
         return fmt::format("{}: {}", name, why);
+      if (!vm(name).record().goal.run) return fmt::format("{} is stopped", name);
       const VmStatus status = *world_.status(vm(name).record());
       if (clients_.open_count(name) + status.open_requests + status.open_calls + status.calls_in_doubt > 0) {
         return fmt::format("{} has {} requests and {} calls open, and {} in doubt. {}", name,

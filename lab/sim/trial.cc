@@ -518,6 +518,7 @@ class Trial {
       VmAudit* vm = operator_.find(name);
       const std::string why = vm == nullptr ? "it does not exist" : world_.unsettled(*vm);
       if (!why.empty()) return fmt::format("{}: {}", name, why);
+      if (!vm->record().goal.run) return fmt::format("{} is stopped", name);
       if (world_.status(vm->record())->open_calls > 0) return fmt::format("{} has calls open", name);
       if (world_.setup.sites > 0 && world_.sites_of(vm->record()) < kReplicas)
         return fmt::format("{} is not in three sites", name);

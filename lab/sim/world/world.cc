@@ -139,7 +139,6 @@ bool World::fully_protected(VmAudit& vm) {
 std::string World::unsettled(VmAudit& vm) {
   const VmRecord& record = vm.record();
   if (!fully_protected(vm)) return "it is not fully protected";
-  if (!record.goal.run) return "it is stopped";
   if (record.goal.primary) return "its move has not ended";
   if (record.goal.stand_in) return "it still has a stand-in";
   for (const HostId& wanted : record.goal.hosts) {
