@@ -204,7 +204,7 @@ void Operator::send_restart(const std::string& vm, const RestartRequest& request
   });
 }
 
-// A restart may leave swaps open at an outlet that the next program lacks, which then waits for an operator.
+// After an unclean end, the next program waits for an operator.
 void Operator::acknowledge_whenever_held(const std::string& vm) {
   world_.sim.after(500ms, [this, vm] {
     acknowledge_whenever_held(vm);
@@ -237,6 +237,11 @@ void Operator::restart(const std::string& vm) {
   if (random.chance(0.2)) request.back = random.between(1, 3);
   request.finish_within = random.one_of<Duration>({0ms, 5ms, 1s});
   request.kills = request.id % 2 == 0;
+  // The rest override the rule for ending a program. A simulated guest keeps no books, so it does reconcile.
+  if (request.id % 4 == 1) {
+    request.spares_swaps = true;
+    request.with.program.environment.push_back(fmt::format("{}=1", declared::kReconcilesVariable));
+  }
   if (!fails) request.with.up_after = random.one_of<Duration>({0ms, 2ms, kDefaultUpAfter, kDefaultUpAfter});
   send_restart(vm, request, kIgnore);
   world_.sim.after(random.spread(1ms, 2s), [this, vm, request, first = find(vm)] {
