@@ -313,6 +313,8 @@ void Operator::revive(const std::string& vm) {
   set_running(vm, true);
   const auto status = world_.status(found->record());
   if (status && status->state == VmState::exited) restart(vm);
+  // Its policy may have restarted it.
+  if (status && status->held && restarted_.insert(vm).second) acknowledge_whenever_held(vm);
 }
 
 }  // namespace keel::sim

@@ -70,3 +70,4 @@ A holder of 0.6.0 does not note a payment outside any request, or a `no-response
 | Its two tests of a write under a hold | The same two, with a full outlet | The same path and the same checks; a hold can no longer be asked for |
 | The simulator's restart scenarios | The same, with a successor that reconciles. `scenarios/ending_test.cc` has the rule itself, through failovers | Their checks are unchanged |
 | The simulator's random restarts | One in four now has no override | The rest go through the hold after each unclean end, which they rarely met before |
+| Its operator looked for holds only in VMs that it had restarted | Also in one that a policy has restarted | Seed 341 exits with a swap open under `always`, which now rightly waits for an operator. Every order must still be answered |
