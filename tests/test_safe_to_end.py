@@ -1,4 +1,4 @@
-"""A program that has paid is ended only where that is declared safe. Each refusal has a twin that succeeds."""
+"""A program that has paid is ended only where that is declared safe. Each refusal has a twin that passes."""
 
 import json
 import re
@@ -210,7 +210,8 @@ def test_a_false_declaration_that_nothing_belies_leaves_the_debit_for_an_operato
     till = Cashier(c).create(root, *BETWEEN)
     keel(c, "vm", "send", "till", "", "--path", "/timeout?1h")
     succeeds(till.restart())
-    assert [(swap["program"], swap["value"]) for swap in c.keel("vm", "swaps", "till")["swaps"]] == [("read", "debit")]
+    [swap] = c.keel("vm", "swaps", "till")["swaps"]
+    assert (swap["program"], swap["value"]) == ("read", "debit")
 
 
 def test_a_worker_is_not_ended_between_two_swaps(c):
