@@ -141,6 +141,7 @@ class Daemon : Observer {
 
   ~Daemon() override {
     backups_.reset();
+    reloads_.stop();
     for (IoThread& thread : clients_) thread.stop();
     api_.stop();
     gateway_.stop();
@@ -416,18 +417,26 @@ class Daemon : Observer {
     ticker_.after(timing::kTick - took, [this] { tick(); });
   }
 
+  // On a thread of its own, since parsing the authorities of many outlets takes longer than a lease.
+  void reload() {
+    front_door_->reload_certificate();
+    const Result<> reloaded = tls_.reload();
+    spdlog::info("certificates: {}", reloaded ? "read again" : reloaded.error().message);
+    for (const auto& [name, tls] : lasting_.outlet_trust) {
+      if (const Result<> read = tls.reload(); !read)
+        spdlog::warn("outlet {}: {}", name, read.error().message);
+    }
+    run_soon(core_.executor(), [this, reading = lasting_.https.read_again(config_)]() mutable {
+      const Result<> outlets = lasting_.https.take(reading);
+      outlets ? spdlog::info("HTTP outlets: read again") : spdlog::warn("{}", outlets.error().message);
+      run_soon(reloads_.executor(), [old = std::move(reading)] {});  // Freeing authorities is slow too.
+    });
+  }
+
   void await_signal() {
     signals_.async_wait([this](const auto&, int signal) {
       if (signal == SIGHUP) {
-        front_door_->reload_certificate();
-        const Result<> reloaded = tls_.reload();
-        spdlog::info("certificates: {}", reloaded ? "read again" : reloaded.error().message);
-        for (const auto& [name, tls] : lasting_.outlet_trust) {
-          if (const Result<> read = tls.reload(); !read)
-            spdlog::warn("outlet {}: {}", name, read.error().message);
-        }
-        const Result<> outlets = lasting_.https.reload(config_);
-        outlets ? spdlog::info("HTTP outlets: read again") : spdlog::warn("{}", outlets.error().message);
+        run_soon(reloads_.executor(), [this] { reload(); });
       } else if (phase_ == Phase::serving) {
         spdlog::info("handing over, to shut down");
         asked_to_stop_at_ = clock_.now();
@@ -498,6 +507,7 @@ class Daemon : Observer {
   IoThread worker_{"keel-worker"};
   IoThread errands_{"keel-errands"};
   IoThread roots_{"keel-roots"};
+  IoThread reloads_{"keel-reload"};
   EventLoop core_{EventLoop::Works::as_leader};
   SystemClock clock_{core_.executor()};
   const BootId boot_{clock_.random()};
@@ -546,7 +556,7 @@ Result<> run_daemon(const HostConfig& config, const Tls& tls) {
   const Result<OutletTrust> outlet_trust = load_outlet_trust(config);
   if (!outlet_trust) return pass_on(outlet_trust);
   HttpsServices https;
-  if (Result<> loaded = https.load(config); !loaded) return loaded;
+  if (HttpsServices::Reading first = https.read(config); !https.take(first)) return first.result;
   Lasting lasting{config, tls, *outlet_trust, https, *runner};
   return live(config, [&](const storage::PlacedFolder& folder, std::atomic<bool>& awaits_calls) {
     return Daemon(lasting, folder, awaits_calls).run();

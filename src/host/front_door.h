@@ -15,8 +15,8 @@ class FrontDoor {
  public:
   FrontDoor(const Services& services, IoThread& thread);
 
-  Result<> open();  // With no `gateway_address`, it only keeps the hostnames up to date.
-  void reload_certificate() const;
+  Result<> open();                  // With no `gateway_address`, it only keeps the hostnames up to date.
+  void reload_certificate() const;  // For any thread, once it is open.
   const std::optional<Tls>& tls() const { return tls_; }
   void leave();  // Tells load balancers to go elsewhere, and still serves.
   void close();

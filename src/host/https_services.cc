@@ -2,7 +2,7 @@
 
 namespace keel::host {
 
-Result<> HttpsServices::load(const HostConfig& config) {
+HttpsServices::Reading HttpsServices::read(const HostConfig& config) const {
   ByName loaded;
   Result<> result;
   for (const auto& [name, outlet] : config.http_outlets) {
@@ -17,24 +17,30 @@ Result<> HttpsServices::load(const HostConfig& config) {
     if (auto usable = service ? std::make_shared<const HttpsService>(std::move(*service)) : find(name))
       loaded[name] = std::move(usable);
   }
-  const std::lock_guard lock(mutex_);
-  services_.swap(loaded);
-  callees_ = config.vm_outlets;
-  return result;
+  return {result, std::move(loaded), config.vm_outlets};
 }
 
-Result<> HttpsServices::reload(const HostConfig& running) {
+Result<> HttpsServices::take(Reading& reading) {
+  if (!reading.services) return reading.result;
+  const std::lock_guard lock(mutex_);
+  services_.swap(*reading.services);
+  callees_.swap(reading.callees);
+  return reading.result;
+}
+
+HttpsServices::Reading HttpsServices::read_again(const HostConfig& running) const {
   const Result<HostConfig> config = load_host_config(running.file);
-  if (!config) return pass_on(config);
+  if (!config) return {pass_on(config)};
   for (const auto& [name, outlet] : running.outlets) {
     if (config->http_outlets.contains(name) || config->vm_outlets.contains(name))
-      return fail(Errc::invalid, "outlet {}: its kind cannot change", name);
+      return {fail(Errc::invalid, "outlet {}: its kind cannot change", name)};
   }
-  Result<> loaded = load(*config);
-  if (loaded && !std::ranges::equal(std::views::keys(config->outlets), std::views::keys(running.outlets)))
-    return fail(Errc::invalid,
-                "only HTTP outlets were read again: to add or remove another, restart the daemon");
-  return loaded;
+  Reading reading = read(*config);
+  if (reading.result &&
+      !std::ranges::equal(std::views::keys(config->outlets), std::views::keys(running.outlets)))
+    reading.result = fail(Errc::invalid,
+                          "only HTTP outlets were read again: to add or remove another, restart the daemon");
+  return reading;
 }
 
 std::shared_ptr<const HttpsService> HttpsServices::find(const std::string& name) const {

@@ -13,9 +13,18 @@ class HttpsServices {
  public:
   using ByName = std::map<std::string, std::shared_ptr<const HttpsService>>;
 
-  // An outlet whose files cannot be used stays as it was, and gives the error.
-  Result<> load(const HostConfig& config);
-  Result<> reload(const HostConfig& running);  // From its file.
+  struct Reading {
+    Result<> result;
+    std::optional<ByName> services;  // Nothing if all is to stay as it is.
+    std::map<std::string, VmOutletConfig> callees;
+  };
+
+  // These can take seconds. An outlet whose files cannot be used stays as it was, and gives the error.
+  Reading read(const HostConfig& config) const;
+  Reading read_again(const HostConfig& running) const;  // From its file.
+  // For the core thread, whose steps each rely on one set of terms. The reading is left with the old
+  // services.
+  Result<> take(Reading& reading);
 
   std::shared_ptr<const HttpsService> find(const std::string& name) const;
   ByName all() const;
