@@ -162,7 +162,8 @@ def test_bodies_of_up_to_one_mib_pass_each_way(web):
     (b"Idempotency-Key: a\r\nIdempotency-Key: b\r\n\r\n", 400)], ids=itertools.count())
 def test_a_bad_request_is_refused_and_does_not_run(web, rest, status):
     response = web.send_text(b"POST /?tag=bad HTTP/1.1\r\nHost: HOSTNAME\r\n" + rest)
-    assert refusal(response)[::2] == (status, False)
+    shows_no_key = status == 413 or rest.startswith(b"Host")  # The others have one, or cannot be read.
+    assert refusal(response)[::2] == (status, not shows_no_key)
     assert "bad" not in web.runs()
 
 

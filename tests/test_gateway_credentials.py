@@ -26,14 +26,15 @@ def test_a_caller_that_is_known_by_a_usual_header_gets_no_others_response(web):
                  "X-Auth-Request-Email", "X-Realtime-Api-Key", "X-Agent-Token", "X-SSL-Client-DN"):
         first = web.ask(f"/?tag={name}", None, key(name) | {name: "alice"})
         for other in ({name: "bob"}, {}):
-            assert refusal(web.ask(f"/?tag={name}", None, key(name) | other)) == (422, "key-mismatch", False)
+            assert refusal(web.ask(f"/?tag={name}", None, key(name) | other)) == (422, "key-mismatch", True)
         retry = {name: "alice", "X-Auth-Timestamp": "2", "X-Request-Id": "2", "User-Agent": "later",
                  "X-SSL-Session-ID": "2"}
         assert web.ask(f"/?tag={name}", None, key(name) | retry, via="h2").body == first.body
 
 
-def token(subject, issued):
-    claims = json.dumps({"iss": "proxy", "sub": subject, "iat": issued, "exp": issued + 60, "jti": issued})
+def token(subject, issued, ids=("jti",), **more):
+    claims = json.dumps({"iss": "proxy", "sub": subject, "iat": issued, "exp": issued + 60}
+                        | dict.fromkeys(ids, issued) | more)
     return f"e30.{base64.urlsafe_b64encode(claims.encode()).decode().rstrip('=')}.signature{issued}"
 
 
@@ -54,6 +55,15 @@ def test_a_token_that_a_proxy_signs_anew_names_the_same_caller(web):
     expose(web, "--credential-header", "!X-User-Token")
     wait_for(lambda: statuses("X-User-Token", *tries) == [200, 200, 422, 422], "the setting to count")
     assert statuses("X-User-Token", "opaque", "another") == [200, 200]
+    entra = [token(subject, issued, ("uti", "aio", "rh"), tid=tenant)
+             for subject, issued, tenant in (("alice", 1, 1), ("alice", 2, 1), ("bob", 1, 1), ("alice", 1, 2))]
+    assert statuses("X-User-Token", *entra) == [200, 200, 422, 422]
+
+
+def test_a_balancers_cookie_is_no_credential(web):
+    cookies = "session=alice", "SERVERID=h2; session=alice", "SERVERID=h2; session=bob"
+    assert [web.ask(headers=key("k", Cookie=each)).status for each in cookies] == [200, 200, 422]
+    assert web.runs() == {"": 1}
 
 
 @open_bug("a repeat whose only credential is new in each try looks like a stranger's request")

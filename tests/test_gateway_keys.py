@@ -1,11 +1,13 @@
 """Idempotency keys at the gateway, and requests that it holds through faults."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import wait_for
 from test_gateway import MIB, Web, ask, certify, client_of, connect, program, read, refusal  # noqa: F401
+from test_languages import output
 
 
 def key(text, **others):
@@ -56,7 +58,7 @@ def test_a_repeat_that_differs_neither_runs_nor_reads_the_response(web):
         others += [{"headers": headers | {name: "other"}},
                    {"headers": {each: value for each, value in headers.items() if each != name}}]
     for other in others:
-        assert refusal(web.ask(**first | other)) == (422, "key-mismatch", False)
+        assert refusal(web.ask(**first | other)) == (422, "key-mismatch", True)
     assert web.ask(**first).body == response.body
     assert web.runs()["mine"] == 1
 
@@ -94,6 +96,38 @@ def test_keels_own_not_run_frees_a_key(steady_cluster, start):
     steady_cluster.keel("vm", "start", web.name)
     assert web.ask("/?tag=late", None, key("k")).status == 200
     assert web.runs() == {"late": 1}
+
+
+def test_a_refusal_says_that_a_key_has_not_run_only_if_its_vm_found_it_unused(steady_cluster, start, tmp_path):
+    web = start(steady_cluster)
+    c = web.cluster
+
+    def refusals(body=None, **more):
+        """Of a repeat, and of the same without its key."""
+        return [refusal(web.ask("/", body, headers | more)) for headers in (key("paid"), {})]
+
+    assert web.ask(headers=key("paid")).status == 200
+    assert refusals(bytes(MIB + 1)) == [(413, "too-large", True), (413, "too-large", False)]
+    assert refusals(Cookie="x" * 17_000)[0] == (431, "too-large", True)
+    c.keel("vm", "expose", web.name, web.hostname, "--client-ca", certify(tmp_path, "root"))
+    wait_for(lambda: web.ask("/runs").status == 403, "the host to ask for certificates")
+    assert refusals() == [(403, "forbidden", True), (403, "forbidden", False)]
+    c.keel("vm", "unexpose", web.name, web.hostname)
+    wait_for(lambda: web.ask("/runs").status == 404, "the host to drop the hostname")
+    assert refusals() == [(404, "not-exposed", True), (404, "not-exposed", False)]
+
+
+def test_an_upload_is_repeated_with_a_new_boundary(web, tmp_path):
+    def upload(host, amount):
+        (tmp_path / "batch.csv").write_text(f"north,{amount}\n")
+        return json.loads(output(
+            "curl", "-s", "--noproxy", "*", "--cacert", web.cluster.directory / "ca.pem", "-H",
+            f"Host: {web.hostname}", "-H", "Idempotency-Key: batch", "-F", f"batch=@{tmp_path}/batch.csv",
+            f"https://{web.cluster.gateway(host)}/?tag=batch"))
+
+    assert upload("h1", 100) == upload("h2", 100)
+    assert upload("h2", 101)["error"] == "key-mismatch"
+    assert web.runs() == {"batch": 1}
 
 
 def test_after_a_crash_or_a_lost_response_a_key_says_that_it_may_have_run(steady_cluster, start):

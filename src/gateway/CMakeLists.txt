@@ -5,6 +5,7 @@ keel_library(keel_exposure
 
 keel_library(keel_gateway
   SOURCES courier.cc credentials.cc deletion_ages.cc gateway.cc hostnames.cc idempotency.cc messages.cc
+          multipart.cc
   DEPS keel_exposure)
 
 keel_test(gateway_test SOURCES gateway_test.cc DEPS keel_gateway)

@@ -19,7 +19,7 @@ namespace keel::gateway {
 
 struct Delivery {
   Result<std::string> reply;
-  bool may_have_run = false;  // For an error.
+  bool may_have_run = false;  // For an error. It says nothing of other requests with the same key.
 };
 
 // For the core thread.

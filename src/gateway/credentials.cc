@@ -47,8 +47,10 @@ bool is_set_by_proxy(const std::string& name) {
   return has_any(name, {"assertion", "proxy", "forwarded", "gateway", "internal", "oidc", "-auth-request-"});
 }
 
-// What a JSON Web Token says, but for the parts that are new at each signing.
-std::optional<std::string> lasting_claims(std::string_view token) {
+using Claims = std::map<std::string, std::string>;
+
+// What a JSON Web Token says, but for the standard claims that are new at each signing.
+std::optional<Claims> claims_in(std::string_view token) {
   if (std::ranges::count(token, '.') != 2) return std::nullopt;
   std::string text(token.substr(0, token.rfind('.')).substr(token.find('.') + 1));
   std::ranges::replace(text, '-', '+');
@@ -62,11 +64,57 @@ std::optional<std::string> lasting_claims(std::string_view token) {
   payload.resize(size);
   const Result<Json> claims = parse_json(payload);
   if (!claims || !claims->is_object()) return std::nullopt;
-  std::map<std::string, std::string> lasting;
+  Claims lasting;
   for (const auto& [name, value] : claims->items()) lasting[name] = to_text(value);
   for (const char* name : {"iat", "nbf", "exp", "nonce"}) lasting.erase(name);
   if (lasting.contains("sub")) lasting.erase("jti");  // Otherwise its id may be all that names the caller.
-  return to_text(lasting);
+  return lasting;
+}
+
+// Microsoft's tokens have their id in the first of these, and the others are the issuer's own notes.
+Claims without_vendors_ids(Claims claims) {
+  if (!claims.contains("sub")) return claims;
+  for (const char* name : {"uti", "aio", "rh"}) claims.erase(name);
+  return claims;
+}
+
+// These say which server a balancer has chosen. Whole names are listed wherever they can be, since the same
+// products name users in cookies such as AWSELBAuthSessionCookie.
+bool is_balancers_cookie(const std::string& name) {
+  static const std::set<std::string_view> kNames{"awsalb",
+                                                 "awsalbcors",
+                                                 "awsalbtg",
+                                                 "awsalbtgcors",
+                                                 "awselb",
+                                                 "awselbcors",
+                                                 "gclb",
+                                                 "gcilb",
+                                                 "arraffinity",
+                                                 "arraffinitysamesite",
+                                                 "applicationgatewayaffinity",
+                                                 "applicationgatewayaffinitycors",
+                                                 "aslbsa",
+                                                 "aslbsacors",
+                                                 "__cflb",
+                                                 "__cf_bm",
+                                                 "_cfuvid",
+                                                 "serverid",
+                                                 "ingresscookie"};
+  return kNames.contains(name) || name.starts_with("awsalbapp-") || name.starts_with("bigipserver");
+}
+
+std::string without_balancers_cookies(const HttpRequest& request) {
+  std::vector<std::string> kept;
+  for (const std::string_view value : values_of(request, "Cookie")) {
+    std::vector<std::string> cookies;
+    for (std::string& cookie : boost::split(cookies, value, boost::is_any_of(";"))) {
+      boost::trim(cookie, std::locale::classic());
+      const std::string name =
+          boost::to_lower_copy(cookie.substr(0, cookie.find('=')), std::locale::classic());
+      if (!cookie.empty() && !is_balancers_cookie(name)) kept.push_back(std::move(cookie));
+    }
+  }
+  return boost::join(kept, ";");
 }
 
 }  // namespace
@@ -102,15 +150,22 @@ Caller caller_of(const HttpRequest& request, const Terms& terms, const std::stri
     const bool may_be_signed_anew =
         !declared.contains(name) &&
         (declared.contains(kPerTry + name) || (has_secret && is_set_by_proxy(name) && is_credential(name)));
-    const std::optional<std::string> claims = may_be_signed_anew && std::ranges::count(text, '\n') == 1
-                                                  ? lasting_claims(text.substr(name.size()))
-                                                  : std::nullopt;
-    const KeyBinding::Header& header = caller.headers.emplace_back(
+    const std::optional<Claims> claims = may_be_signed_anew && std::ranges::count(text, '\n') == 1
+                                             ? claims_in(text.substr(name.size()))
+                                             : std::nullopt;
+    KeyBinding::Header& header = caller.headers.emplace_back(
         KeyBinding::Header{.name = static_cast<uint32_t>(short_hash("", name) >> 32),
                            .value = text.empty() ? 0 : short_hash(key, text),
                            .is_credential = !claims && is_credential(name),
-                           .claims = claims ? short_hash(key, *claims) : 0});
-    caller.credentials += header.is_credential ? text : claims.value_or("");
+                           .claims = claims ? short_hash(key, to_text(*claims)) : 0});
+    std::optional<std::string> lasting;
+    if (claims) {
+      lasting = to_text(without_vendors_ids(*claims));
+    } else if (name == "cookie" && header.is_credential && !declared.contains(name)) {
+      lasting = without_balancers_cookies(request);
+    }
+    if (lasting) header.lasting = lasting->empty() ? 0 : short_hash(key, *lasting);
+    caller.credentials += lasting.value_or(header.is_credential ? text : "");
   }
   return caller;
 }

@@ -26,9 +26,11 @@ bool asks_if_ready(const HttpRequest& request) {
   return std::string_view(request.target).substr(0, request.target.find('?')) == "/readyz";
 }
 
-HttpResponse word_refusal(int status, std::string_view code, const std::string& message) {
-  // 429 is left to programs, which mean one caller by it.
-  return refusal(code == "busy" ? 503 : status, code == "too_large" ? "too-large" : code, message);
+HttpResponse word_refusal(const HttpRequest* head, int status, std::string_view code,
+                          const std::string& message) {
+  // 429 is left to programs, which mean one caller by it. A head that cannot be read may have a key.
+  return refusal(code == "busy" ? 503 : status, code == "too_large" ? "too-large" : code, message,
+                 head != nullptr ? earlier_tries_of(*head) : Ran::maybe);
 }
 
 }  // namespace
@@ -38,6 +40,10 @@ struct Gateway::Call {
   HttpRespond respond;
   std::string hostname;
   Time arrived;  // At this machine, which may be long before a process that was frozen read it.
+
+  void refuse(int status, std::string_view code, const std::string& message) const {
+    respond(refusal(status, code, message, earlier_tries_of(request)));
+  }
 };
 
 Result<> Gateway::listen(const Address& address, const Tls& tls, size_t connections) {
@@ -67,17 +73,18 @@ Result<std::shared_ptr<void>> Gateway::admit(uint64_t large_body) {
 }
 
 void Gateway::handle(HttpRequest request, HttpRespond respond) {
+  const Ran ran = earlier_tries_of(request);
   Result<std::string> hostname = take_hostname(request);
-  if (!hostname) return respond(refusal(400, "invalid", hostname.error().message));
+  if (!hostname) return respond(refusal(400, "invalid", hostname.error().message, ran));
   // Under an exposed hostname, every path is the program's.
   if (asks_if_ready(request) && !hostnames_.find(*hostname)) {
     if (readiness_ == Readiness::stopping && request.target.ends_with("?stopping=404"))
-      return respond(refusal(404, "unavailable", "this host is finishing its requests"));
+      return respond(refusal(404, "unavailable", "this host is finishing its requests", ran));
     return respond(readiness_ == Readiness::ready
                        ? HttpResponse{.body = "ready\n", .content_type = "text/plain"}
-                       : refusal(503, "unavailable", "this host is starting, stopping or cut off"));
+                       : refusal(503, "unavailable", "this host is starting, stopping or cut off", ran));
   }
-  if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down"));
+  if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down", ran));
   ++open_;
   const auto counted = [this, respond = std::move(respond)](HttpResponse response) {
     respond(std::move(response));
@@ -92,11 +99,11 @@ void Gateway::route(const CallPointer& call, Copy copy) {
   const HttpRequest& request = call->request;
   const std::shared_ptr<const Exposure> exposure = hostnames_.find(call->hostname);
   if (!exposure && copy == Copy::as_it_is && !call->hostname.empty()) return refresh_and_route(call);
-  if (!exposure) return call->respond(refusal(404, "not-exposed", "no service has this hostname"));
+  if (!exposure) return call->refuse(404, "not-exposed", "no service has this hostname");
   const auto certificate = check_caller(*exposure, *request.stranger);
-  if (!certificate) return call->respond(refusal(403, "forbidden", certificate.error().message));
+  if (!certificate) return call->refuse(403, "forbidden", certificate.error().message);
   auto idempotency = idempotency_of(request, *exposure, *certificate);
-  if (!idempotency) return call->respond(refusal(400, "invalid", idempotency.error().message));
+  if (!idempotency) return call->refuse(400, "invalid", idempotency.error().message);
 
   Submission submission{.vm = exposure->vm, .vm_id = exposure->vm_id, .idempotency = std::move(*idempotency)};
   run_soon(core_, [this, call, copy, submission = std::move(submission),
@@ -111,8 +118,7 @@ void Gateway::route(const CallPointer& call, Copy copy) {
 void Gateway::refresh_and_route(const CallPointer& call) {
   run_soon(core_, [this, call] {
     hostnames_.refresh([this, call](const Result<>& refreshed) {
-      if (!refreshed)
-        return call->respond(refusal(503, "unavailable", "this host cannot look up the hostname"));
+      if (!refreshed) return call->refuse(503, "unavailable", "this host cannot look up the hostname");
       run_soon(own_, [this, call] { route(call, Copy::refreshed); });
     });
   });
@@ -132,7 +138,8 @@ Result<std::optional<ClientCertificate>> Gateway::check_caller(const Exposure& e
 void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
   const bool vm_has_gone = !delivery.reply && delivery.reply.error().code == Errc::not_found;
   if (vm_has_gone && !delivery.may_have_run && copy == Copy::as_it_is) return refresh_and_route(call);
-  HttpResponse response = response_for(std::move(delivery), call->request.method == "HEAD");
+  HttpResponse response =
+      response_for(std::move(delivery), call->request.method == "HEAD", earlier_tries_of(call->request));
   if (const auto place = call->request.place.lock())
     static_cast<Place*>(place.get())->hold(response.body.size());
   call->respond(std::move(response));

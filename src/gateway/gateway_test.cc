@@ -1,7 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "gateway/hostnames.h"
+#include "gateway/idempotency.h"
 #include "gateway/messages.h"
+#include "gateway/multipart.h"
+#include "protocol/devices/key_table.h"
+#include "protocol/wire/key_binding.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::gateway {
@@ -65,21 +69,23 @@ TEST_F(CourierTest, RepeatsARequestUnderOneIdentity) {
 TEST_F(CourierTest, AFullInboxRefusesAtOnce) {
   deliver();
   answer_last(fail(Errc::busy, ""));
-  EXPECT_THAT(response_for(delivered_.at(0), false).head, HasSubstr("busy\r\nKeel-May-Have-Run: false"));
+  EXPECT_THAT(response_for(delivered_.at(0), false, Ran::no).head,
+              HasSubstr("busy\r\nKeel-May-Have-Run: false"));
 }
 
 TEST_F(CourierTest, ARefusalDoesNotSpeakForAnEarlierTry) {
   deliver();
   answer_last(fail(Errc::unknown, ""));
   answer_last(fail(Errc::unavailable, "the VM is stopped"));
-  EXPECT_THAT(response_for(delivered_.at(0), false).head, HasSubstr("in-doubt\r\nKeel-May-Have-Run: true"));
+  EXPECT_THAT(response_for(delivered_.at(0), false, Ran::no).head,
+              HasSubstr("in-doubt\r\nKeel-May-Have-Run: true"));
 }
 
 TEST_F(CourierTest, AFullRoomForKeysDoesNotSpeakForAnEarlierTry) {
   deliver();
   answer_last(fail(Errc::unknown, ""));
   answer_last(fail(Errc::busy, reason::kKeysFull, ""));
-  EXPECT_EQ(response_for(delivered_.at(0), false).status, 504);
+  EXPECT_EQ(response_for(delivered_.at(0), false, Ran::no).status, 504);
 }
 
 TEST_F(CourierTest, HoldsNoRequestForEverOrForNobody) {
@@ -191,15 +197,81 @@ TEST(Hostnames, AChangeLeavesTheOtherRecordsAsTheyAreAndOnlyTheLatestCopyIsWritt
 TEST(GatewayResponse, EndsWhereTheReplyEndsWhateverAGuestSays) {
   const std::string second = "HTTP/1.1 200 OK\r\n\r\n";
   const HttpResponse response =
-      response_for({"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n" + second}, false);
+      response_for({"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n" + second}, false, Ran::no);
   EXPECT_EQ(response.head, "HTTP/1.1 200 OK\r\nContent-Length: 19\r\n");
   EXPECT_EQ(response.body, second);
-  EXPECT_THAT(response_for({"HTTP/1.1 304 X\r\n\r\n" + second}, false).body, IsEmpty());
+  EXPECT_THAT(response_for({"HTTP/1.1 304 X\r\n\r\n" + second}, false, Ran::no).body, IsEmpty());
   for (const char* reply : {"", "HTTP/1.1 200 OK", "HTTP/1.1 2000 OK\r\n\r\n", "HTTP/1.1 100 Go\r\n\r\n",
                             "HTTP/1.1 200 OK\r\nA: b\nContent-Length: 0\r\n\r\nx",
                             "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\nx"})
-    EXPECT_THAT(response_for({reply}, false).head, HasSubstr("no-response\r\nKeel-May-Have-Run: true"))
+    EXPECT_THAT(response_for({reply}, false, Ran::no).head,
+                HasSubstr("no-response\r\nKeel-May-Have-Run: true"))
         << reply;
+}
+
+TEST(GatewayResponse, SaysThatNoTryOfAKeyHasRunOnlyIfTheVmFoundItUnused) {
+  const auto head = [](const tl::unexpected<Error>& error) {
+    return response_for({error}, false, Ran::maybe).head;
+  };
+  for (const Errc code : {Errc::busy, Errc::unavailable, Errc::invalid, Errc::not_found}) {
+    EXPECT_THAT(head(fail(code, "")), HasSubstr("Keel-May-Have-Run: true"));
+    EXPECT_THAT(head(fail(code, reason::kKeyUnused, "")), HasSubstr("Keel-May-Have-Run: false"));
+  }
+  EXPECT_THAT(head(fail(Errc::busy, reason::kKeysFull, "")), HasSubstr("Keel-May-Have-Run: false"));
+  EXPECT_THAT(head(fail(Errc::conflict, reason::kKeyMismatch, "")), HasSubstr("Keel-May-Have-Run: true"));
+}
+
+std::string upload(const std::string& outer, const std::string& inner, const std::string& amount) {
+  return fmt::format(
+      "--{0}\r\nContent-Type: multipart/mixed;\r\n boundary=\"{1}\"\r\n\r\n"
+      "--{1}\r\n\r\nnorth,{2}\r\n--{1}--\r\n--{0}--\r\n",
+      outer, inner, amount);
+}
+
+TEST(Multipart, OnlyTheBoundariesAreLeftOut) {
+  const auto parts = [](const std::string& outer, const std::string& inner, const std::string& amount) {
+    return without_boundaries("Multipart/Mixed; a=b; Boundary=" + outer, upload(outer, inner, amount))
+        .value();
+  };
+  EXPECT_EQ(parts("a", "b", "100"), parts("--=_Part_1", "longer one", "100"));
+  EXPECT_NE(parts("a", "b", "100"), parts("c", "d", "101"));
+  EXPECT_NE(parts("a", "b", "--a"), parts("c", "b", "--c"));  // No delimiter, as no line begins so.
+  for (const char* type : {"text/plain; boundary=a", "multipart/mixed", "multipart/mixed; boundary=\"\";"})
+    EXPECT_EQ(without_boundaries(type, upload("a", "b", "100")), std::nullopt) << type;
+  for (const char* body : {"", "--a", "\r\n--a\r\nContent-Type: multipart/x; boundary=b\r\n\r\n"})
+    EXPECT_TRUE(without_boundaries("multipart/mixed; boundary=a", body));
+}
+
+Idempotency keyed(HttpFieldList fields) {
+  fields.emplace_back("Idempotency-Key", "k");
+  const HttpRequest request{
+      .method = "POST", .stranger = std::make_shared<Stranger>(), .target = "/", .fields = std::move(fields)};
+  return idempotency_of(request, {}, {}).value().value();
+}
+
+TEST(KeyBinding, OverlooksOnlyTheCookiesOfBalancers) {
+  const auto are_alike = [](const char* first, const char* repeat) {
+    const auto with = [](const char* cookies) {
+      return cookies != nullptr ? keyed({{"Cookie", cookies}}) : keyed({});
+    };
+    EXPECT_EQ(KeyTable::is_repeat(with(first), with(repeat)), KeyTable::is_repeat(with(repeat), with(first)));
+    return KeyTable::is_repeat(with(first), with(repeat));
+  };
+  EXPECT_TRUE(are_alike("AWSALB=1; session=a", "session=a;BIGipServerPool=2; AWSALB=2"));
+  EXPECT_TRUE(are_alike("session=a", "session=a; SERVERID=h2"));
+  EXPECT_TRUE(are_alike(nullptr, "SERVERID=h2"));
+  EXPECT_FALSE(are_alike("AWSALB=1; session=a", "AWSALB=1; session=b"));
+  EXPECT_FALSE(are_alike("AWSALB=1; session=a", "AWSALB=1"));
+  EXPECT_FALSE(are_alike("session=a", nullptr));
+  EXPECT_FALSE(are_alike("AWSELBAuthSessionCookie-0=a", "AWSELBAuthSessionCookie-0=b"));
+}
+
+// Older primaries refuse a longer one.
+TEST(KeyBinding, FitsItsLimitWithAnyNumberOfTokens) {
+  HttpFieldList fields{{"Authorization", "secret"}};
+  for (int count = 0; count < 200; ++count)
+    fields.emplace_back(fmt::format("Proxy-Token-{}", count), "a.e30.c");
+  EXPECT_TRUE(KeyTable::check(keyed(fields)));
 }
 
 TEST(GatewayRequest, AWholeUrlGivesTheHostname) {

@@ -4,6 +4,7 @@
 
 #include "client/sha256.h"
 #include "gateway/credentials.h"
+#include "gateway/multipart.h"
 
 namespace keel::gateway {
 namespace {
@@ -44,27 +45,41 @@ std::string fingerprint_of(const HttpRequest& request, const Terms& terms, std::
   return sha256(parts);
 }
 
+// Their responses would only take the room of those that must not run twice.
+bool only_reads(const HttpRequest& request) {
+  return request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS" ||
+         request.method == "TRACE";
+}
+
+uint64_t hash_of_upload(const HttpRequest& request, std::string_view key) {
+  const std::vector<std::string_view> types = values_of(request, "Content-Type");
+  const auto parts = types.size() == 1 ? without_boundaries(types[0], request.body) : std::nullopt;
+  return parts ? short_hash(key, fmt::format("{} {} {}", request.method, request.target, *parts)) : 0;
+}
+
 }  // namespace
+
+Ran earlier_tries_of(const HttpRequest& request) {
+  return only_reads(request) || values_of(request, "Idempotency-Key").empty() ? Ran::no : Ran::maybe;
+}
 
 Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
                                                   const std::optional<ClientCertificate>& certificate) {
   const std::vector<std::string_view> keys = values_of(request, "Idempotency-Key");
   if (keys.empty()) return std::nullopt;
-  // Their responses would only take the room of those that must not run twice.
-  const bool only_reads = request.method == "GET" || request.method == "HEAD" ||
-                          request.method == "OPTIONS" || request.method == "TRACE";
   const Result<std::string> key = keys.size() == 1
                                       ? parse_key(keys[0])
                                       : fail(Errc::invalid, "a request has one Idempotency-Key at most");
-  if (!key && only_reads) return std::nullopt;
+  if (!key && only_reads(request)) return std::nullopt;
   if (!key) return pass_on(key);
   const Terms& terms = exposure.terms;
   Caller caller = caller_of(request, terms, *key);
-  const KeyBinding binding{
+  KeyBinding binding{
       .request =
           sha256(fmt::format("{} {} {}", request.method, request.target, sha256(request.body))).substr(0, 32),
       .holder = certificate ? short_hash(*key, certificate->holder) : 0,
-      .headers = std::move(caller.headers)};
+      .headers = std::move(caller.headers),
+      .upload = hash_of_upload(request, *key)};
   const auto taker = [&](std::string_view text) {
     return static_cast<uint32_t>(short_hash(request.stranger->address, text) >> 32);
   };
@@ -72,10 +87,10 @@ Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, co
                      .fingerprint = fingerprint_of(request, terms, certificate ? certificate->sha256 : ""),
                      .lifetime = std::chrono::seconds(terms.key_lifetime_s),
                      .freeing_statuses = {terms.no_effect_statuses.begin(), terms.no_effect_statuses.end()},
-                     .binding = encode_binding(binding),
+                     .binding = encode_binding(std::move(binding)),
                      .address = taker(""),
                      .caller = taker(caller.credentials + (certificate ? certificate->holder : "")),
-                     .only_reads = only_reads};
+                     .only_reads = only_reads(request)};
 }
 
 }  // namespace keel::gateway

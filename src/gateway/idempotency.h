@@ -5,6 +5,9 @@
 
 namespace keel::gateway {
 
+// Only its VM can show that no request with its key has run.
+Ran earlier_tries_of(const HttpRequest& request);
+
 // Nothing if the request has no Idempotency-Key, or only reads.
 Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
                                                   const std::optional<ClientCertificate>& certificate);

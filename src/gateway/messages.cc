@@ -36,28 +36,25 @@ void add_field(std::string& head, std::string_view name, std::string_view value)
   head.append(name).append(": ").append(value).append(kLineEnd);
 }
 
-HttpResponse refusal_for(const Error& error, Ran ran) {
-  if (error.is(reason::kKeyMismatch)) {
-    return refusal(422, "key-mismatch",
-                   "this Idempotency-Key was first used with another method, path, body or credentials", ran);
-  }
-  if (error.code == Errc::abandoned)
-    return refusal(502, "abandoned", "the program ended without a response, or an operator ended the request",
-                   ran);
-  if (ran == Ran::maybe) return refusal(504, "in-doubt", "no response has come", ran);
-  if (error.is(reason::kKeysFull)) return refusal(503, "keys-full", "the service has no room for new keys");
+// For a try that has not run.
+HttpResponse refusal_for(const Error& error, Ran earlier_tries) {
+  if (error.is(reason::kKeysFull))
+    return refusal(503, "keys-full", "the service has no room for new keys", Ran::no);
+  const Ran ran = error.is(reason::kKeyUnused) ? Ran::no : earlier_tries;
   // The cluster's own words name its VMs and hosts, which are no business of a stranger's.
-  if (error.code == Errc::busy) return refusal(503, "busy", "too many requests are waiting for the service");
-  if (error.code == Errc::invalid) return refusal(502, "no-http-port", "the program has no HTTP port");
-  return refusal(503, "unavailable", "the service is not running, or cannot be reached from here");
+  if (error.code == Errc::busy)
+    return refusal(503, "busy", "too many requests are waiting for the service", ran);
+  if (error.code == Errc::invalid) return refusal(502, "no-http-port", "the program has no HTTP port", ran);
+  return refusal(503, "unavailable", "the service is not running, or cannot be reached from here", ran);
 }
 
 HttpResponse relay(ServiceReply reply) {
   switch (reply.kind) {
     case ServiceReply::Kind::response:
       break;
-    case ServiceReply::Kind::not_run:
-      return refusal(502, "old-kernel", "the service needs a restart before it can take requests from here");
+    case ServiceReply::Kind::not_run:  // The VM has admitted it, so its key was unused.
+      return refusal(502, "old-kernel", "the service needs a restart before it can take requests from here",
+                     Ran::no);
     case ServiceReply::Kind::too_large:
       return refusal(502, "too-large", "the response is over the limit of 1 MiB", Ran::maybe);
     case ServiceReply::Kind::no_response:
@@ -132,9 +129,21 @@ HttpResponse refusal(int status, std::string_view code, const std::string& messa
   return {.status = status, .body = std::move(body), .head = std::move(head)};
 }
 
-HttpResponse response_for(Delivery delivery, bool to_head) {
+HttpResponse response_for(Delivery delivery, bool to_head, Ran earlier_tries) {
   if (delivery.reply) return relay(read_service_reply(std::move(*delivery.reply), to_head));
-  return refusal_for(delivery.reply.error(), delivery.may_have_run ? Ran::maybe : Ran::no);
+  const Error& error = delivery.reply.error();
+  // What Keel takes for another request may be a repeat that the client has encoded or signed anew.
+  if (error.is(reason::kKeyMismatch)) {
+    return refusal(422, "key-mismatch",
+                   "this Idempotency-Key was first used with another method, path, body or credentials. That "
+                   "request may have run, so do not send the same work under a new key",
+                   Ran::maybe);
+  }
+  if (error.code == Errc::abandoned)
+    return refusal(502, "abandoned", "the program ended without a response, or an operator ended the request",
+                   Ran::maybe);
+  return delivery.may_have_run ? refusal(504, "in-doubt", "no response has come", Ran::maybe)
+                               : refusal_for(error, earlier_tries);
 }
 
 }  // namespace keel::gateway

@@ -17,9 +17,10 @@ Result<std::string> take_hostname(HttpRequest& request);
 // Its first line and its fields, for the program.
 std::string head_for_program(const HttpRequest& request, const std::optional<ClientCertificate>& certificate);
 
+// Clients take "no" as leave to send the work again under another key, so it speaks for all tries of a key.
 enum class Ran : uint8_t { no, maybe };
 // An error of Keel's own. docs/guide/gateway.md lists the codes.
-HttpResponse refusal(int status, std::string_view code, const std::string& message, Ran ran = Ran::no);
-HttpResponse response_for(Delivery delivery, bool to_head);
+HttpResponse refusal(int status, std::string_view code, const std::string& message, Ran ran);
+HttpResponse response_for(Delivery delivery, bool to_head, Ran earlier_tries);
 
 }  // namespace keel::gateway

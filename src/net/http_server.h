@@ -59,8 +59,11 @@ struct HttpServerOptions {
   // answered and the answer has left.
   std::function<Result<std::shared_ptr<void>>(const HttpRequest&, uint64_t large_body)> admit;
   std::function<void(HttpRequest, const Error&)> on_too_large;  // If set, it hears of each 413.
-  // If set, it makes the answer to a request that the server refuses by itself.
-  std::function<HttpResponse(int status, std::string_view code, const std::string& message)> word_refusal;
+  // If set, it makes the answer to a request that the server refuses by itself. `head` is null if the
+  // request's could not be read.
+  std::function<HttpResponse(const HttpRequest* head, int status, std::string_view code,
+                             const std::string& message)>
+      word_refusal;
   // At the limit a new connection replaces the longest idle one, or is closed if none is idle.
   size_t max_connections = 8192;
   // For a client that neither sends nor reads. A handler may take any time.

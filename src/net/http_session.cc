@@ -253,13 +253,16 @@ void HttpSession::handle() {
 void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
   phase_ = Phase::answering;
   keep_alive_ = keep_alive_ && read_whole;
-  if (options_.word_refusal)
-    return answer(options_.word_refusal(refusal.status, refusal.code, refusal.message));
+  if (options_.word_refusal) {
+    const HttpRequest* head = request_.method.empty() ? nullptr : &request_;
+    return answer(options_.word_refusal(head, refusal.status, refusal.code, refusal.message));
+  }
   const nlohmann::json body{{"error", refusal.code}, {"message", refusal.message}};
   answer({.status = refusal.status, .body = body.dump() + "\n"});
 }
 
 void HttpSession::answer(HttpResponse response) {
+  request_.method.clear();  // Until the next head has been read.
   line_->watch(Watch::loosely);
   answered_at_ = steady_now();
   const std::string head = head_of(response, chunked_, keep_alive_);

@@ -124,12 +124,22 @@ TEST_F(Keys, LastForTheirLifetimeByTheVmsOwnClock) {
   EXPECT_EQ(pay("a", "other"), "run 2");
 }
 
+// A holder that has been replaced may find a key unused that its successor has run.
+TEST_F(Keys, ARefusalSaysThatItsKeyIsUnusedOnlyAfterACommit) {
+  const Slot refused = submit(keyed("new"), "the VM is stopped");
+  EXPECT_FALSE(refused->has_value());
+  commit();
+  EXPECT_TRUE(refused->value().error().is(reason::kKeyUnused));
+}
+
 TEST_F(Keys, AFullRoomRefusesNewOnesAndForgetsNone) {
   after_reply.assign(20 * KiB, '.');
   const int first = fill("first ");
   EXPECT_GT(first, 4 * MiB / after_reply.size());
   reload();
-  EXPECT_TRUE(submit(keyed("new"))->value().error().is(reason::kKeysFull));
+  const Slot refused = submit(keyed("new"));
+  commit();
+  EXPECT_TRUE(refused->value().error().is(reason::kKeysFull));
   EXPECT_TRUE(ask(kEast, "client", 1).starts_with("run"));
 
   pass(12h);
