@@ -55,7 +55,8 @@ paths:
                   client: {$ref: "#/components/schemas/Client"}
                   number: {type: integer}
                   owner: {type: [string, "null"]}
-                  state: {enum: [not_run, queued, taken, replied, abandoned, too_old]}
+                  state: {enum: [not_run, queued, taken, replied, abandoned, too_old, unknown]}
+                  doubt: {type: [string, "null"], description: Why the state is unknown}
                   reply: {type: [string, "null"]}
                   reply_base64: {type: [string, "null"]}
                   swaps:

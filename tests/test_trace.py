@@ -9,6 +9,8 @@ import pytest
 from harness import BUILD
 from harness.cluster import run, wait_for
 from harness.teller import Teller
+from test_copy_reviews import recover_from
+from test_gateway import Web, program  # noqa: F401
 
 
 def trace(cluster, number, client="east", vm="teller"):
@@ -25,12 +27,13 @@ def swaps_of(found):
 
 def test_a_trace_follows_an_instruction_without_running_it(cluster):
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-    assert trace(cluster, 1)["state"] == "not_run"
+    assert trace(cluster, 1)["state"] == "unknown"
     began = time.time_ns()
     assert send(cluster, 1, "settle acct paid") == "settled 1"
     ended = time.time_ns()
     refusal = send(cluster, 2, "settle acct again")
 
+    assert trace(cluster, 3)["state"] == "not_run"
     found = trace(cluster, 1)
     assert (found["state"], found["reply"], found["owner"]) == ("replied", "settled 1", "operator:operator")
     [seen], [swap] = found["sightings"], swaps_of(found)
@@ -54,6 +57,39 @@ def test_a_trace_follows_an_instruction_without_running_it(cluster):
     cluster.dev("restart", "h1", "bank")
     assert send(cluster, 3, "settle late paid") == "settled 3"
     assert cluster.send("teller", "count") == "settled 2 refused 1"
+
+
+def test_a_trace_does_not_say_that_a_keyed_request_has_not_run(steady_cluster, program):  # noqa: F811
+    c, web = steady_cluster, Web(steady_cluster, program)
+    first, _ = [web.ask(headers={"Idempotency-Key": "invoice-7"}) for _ in range(2)]
+    seen = dict(line.split(": ", 1) for line in first.json()["head"].split("\r\n")[1:])
+    client, number = seen["Keel-Client"], int(seen["Keel-Number"])
+    assert trace(c, number, client, web.name)["state"] == "replied"
+    assert trace(c, number + 1, client, web.name)["state"] == "unknown"  # The repeat's.
+    said = run(BUILD / "bin/keel", "--profile", c.profile, "trace", web.name, "invoice-7", 1)
+    assert "unknown: it may have run" in said and "Idempotency-Key" in said
+
+
+def test_nor_one_that_an_original_or_a_namesake_may_have_run(cluster, tmp_path):
+    cluster.create_vm("teller")
+    send(cluster, 1, "count")
+    cluster.keel("vm", "export", "teller", tmp_path / "export")
+    send(cluster, 2, "count")
+    cluster.keel("vm", "import", "copy", tmp_path / "export")
+    assert [trace(cluster, number, vm="copy")["state"] for number in (1, 2)] == ["replied", "unknown"]
+    cluster.keel("vm", "delete", "teller", accept_loss=True)
+    cluster.create_vm("teller")
+    cluster.keel("vm", "send", "teller", "count", "--client", "east")
+    assert "earlier VM" in trace(cluster, 2)["doubt"]
+
+
+def test_nor_one_that_a_forced_recovery_may_have_lost(start_cluster):
+    c = start_cluster(hosts=3, stand_ins=False)
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    send(c, 1, "count")
+    c.wait_until_protected("teller")
+    recover_from(c, "teller", "h3")
+    assert "by force" in trace(c, 2)["doubt"]
 
 
 def test_swaps_are_tied_to_the_right_instruction_when_many_are_open(cluster):

@@ -12,13 +12,16 @@ struct Options {
   std::string owner;
 };
 
-std::string meaning_of(const std::string& state) {
+std::string meaning_of(const Json& trace) {
+  const Json& state = trace.at("state");
   if (state == "replied") return "the guest ran it once, and its reply is committed";
   if (state == "taken") return "the guest has taken it, and has not replied yet";
   if (state == "queued") return "it waits for the guest to take it";
-  if (state == "abandoned") return "the guest took it, and ended or was replaced without replying";
+  if (state == "abandoned")
+    return "it may have run: the guest ended without replying, or an operator ended it";
   if (state == "too_old") return "the VM no longer remembers whether it ran, and will never run it";
-  return "it has not run. It will if its client sends it";
+  if (state == "not_run") return "it has not run. It will if its client sends it";
+  return "it may have run. " + trace.value("doubt", "");
 }
 
 std::string name_of(const Json& swap) {
@@ -75,7 +78,9 @@ std::string timeline(const Json& trace) {
   if (!trace.at("silent_hosts").empty())
     notes += fmt::format("No answer from {}, which may have seen more.\n", some_of(trace.at("silent_hosts")));
   if (first) return "\n" + table(rows) + notes;
-  return trace.at("state") == "not_run" ? notes : "\nNo host remembers its times.\n" + notes;
+  return trace.at("state") == "not_run" || trace.at("state") == "unknown"
+             ? notes
+             : "\nNo host remembers its times.\n" + notes;
 }
 
 Result<> trace(const Cli& cli, ApiClient& api, const Options& options) {
@@ -85,7 +90,7 @@ Result<> trace(const Cli& cli, ApiClient& api, const Options& options) {
         std::vector<std::vector<std::string>> rows{
             {"instruction", fmt::format("{} of client {} to {}", options.number, options.client, options.vm)},
             {"owner", word(found.at("owner"))},
-            {"state", fmt::format("{}: {}", word(found.at("state")), meaning_of(found.at("state")))}};
+            {"state", fmt::format("{}: {}", word(found.at("state")), meaning_of(found))}};
         if (!found.at("reply").is_null())
           rows.push_back({"reply", fmt::format("{:?}", found.value("reply", ""))});
         for (const Json& swap : found.value("swaps", Json::array())) {
@@ -105,7 +110,10 @@ void add_trace_command(Cli& cli) {
       *cli.api_command(cli.root(), "trace", "Say what became of one instruction, without running it",
                        [&cli, options](ApiClient& api) { return trace(cli, api, *options); });
   command.add_option("VM", options->vm)->required();
-  command.add_option("CLIENT", options->client, "The name under which it was sent")->required();
+  command
+      .add_option("CLIENT", options->client,
+                  "The name under which it was sent, which is not its Idempotency-Key")
+      ->required();
   command.add_option("NUMBER", options->number)->required();
   command
       .add_option("--owner", options->owner,

@@ -120,15 +120,17 @@ void trace(const Services& services, const Exchange& original) {
   if (!asked) return original.refuse(asked.error());
   on_holder(services, original, [&services, instruction = *asked](const Exchange& exchange) {
     const auto found = exchange.then([&services, exchange, instruction](const Fate& fate) {
-      add_sightings(services, exchange, instruction,
-                    {{"vm", instruction.vm},
-                     {"client", instruction.client},
-                     {"number", instruction.number},
-                     {"owner", fate.owner.empty() ? Json() : Json(fate.owner)},
-                     {"state", boost::describe::enum_to_string(fate.state, "")},
-                     {"reply", fate.reply ? Json(*fate.reply) : Json()},
-                     {"reply_base64", fate.reply ? Json(bank::to_base64(*fate.reply)) : Json()},
-                     {"swaps", swaps_json(fate)}});
+      add_sightings(
+          services, exchange, instruction,
+          {{"vm", instruction.vm},
+           {"client", instruction.client},
+           {"number", instruction.number},
+           {"owner", fate.owner.empty() ? Json() : Json(fate.owner)},
+           {"state", fate.doubt.empty() ? boost::describe::enum_to_string(fate.state, "") : "unknown"},
+           {"doubt", fate.doubt.empty() ? Json() : Json(fate.doubt)},
+           {"reply", fate.reply ? Json(*fate.reply) : Json()},
+           {"reply_base64", fate.reply ? Json(bank::to_base64(*fate.reply)) : Json()},
+           {"swaps", swaps_json(fate)}});
     });
     services.node.trace(instruction, while_holding<Fate>(services, found));
   });

@@ -93,6 +93,7 @@ struct Fate {
   std::string owner;  // Of the client's name.
   std::optional<std::string> reply;
   std::vector<TiedSwap> swaps;
+  std::string doubt;  // Why `not_run` shows only that the VM has no record of it. Empty if it is proof.
 };
 
 // One that is admitted and not yet answered.

@@ -1,0 +1,24 @@
+#include "protocol/holder/unrecorded.h"
+
+#include "protocol/devices/inbox_notes.h"
+#include "protocol/wire/senders.h"
+
+namespace keel {
+
+std::string doubt_about(const Fate& fate, const DeviceState& state, const VmRecord& record) {
+  if (fate.state != Fate::State::not_run) return "";
+  if (fate.owner.empty()) {
+    return "The VM has no client of that name. If it is an Idempotency-Key, send the same request with it "
+           "again, which gives the first response if there was one";
+  }
+  if (fate.owner.starts_with(senders::kGateway))
+    return "A gateway numbers each try anew, so a request with the same key may have run under another "
+           "number";
+  if (record.forced) return "The VM was recovered by force, and has forgotten what it did last before that";
+  if (state.import.parts > 0) return "The VM is a copy, and does not know what its original did afterwards";
+  if (record.name_reused || inbox_notes::is_name_reused(state, record.id))
+    return "An earlier VM may have had this name, and this one does not know what that did";
+  return "";
+}
+
+}  // namespace keel

@@ -1,0 +1,14 @@
+// What it means that a VM has no record of a request. An operator who is told that it has not run sends it
+// again, so that is said only where the record is known to be whole.
+#pragma once
+
+#include "protocol/devices/state.h"
+#include "protocol/records/record.h"
+#include "protocol/wire/submission.h"
+
+namespace keel {
+
+// For Fate::doubt.
+std::string doubt_about(const Fate& fate, const DeviceState& state, const VmRecord& record);
+
+}  // namespace keel
