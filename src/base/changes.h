@@ -31,9 +31,10 @@ struct ImageSizes {
   static constexpr uint32_t kConsolePages = 16 * MiB / kPageSize;
   static constexpr uint32_t kInboxPages = 256 * MiB / kPageSize;
   static constexpr uint32_t kFirstKeyPage = kStatePages + kShelfPages + kConsolePages + kInboxPages;
-  // The tables of the eighth level lie beyond a gap, into which the room for keys can grow.
+  // The tables of later levels lie beyond a gap, into which the room for keys can grow.
   static constexpr uint32_t kFirstFarPage = kFirstKeyPage + 16 * GiB / kPageSize;
-  static constexpr uint32_t kFarPages = 8704 * MiB / kPageSize;
+  static constexpr uint32_t kFarPagesOfEighthLevel = 8704 * MiB / kPageSize;
+  static constexpr uint32_t kFarPages = kFarPagesOfEighthLevel + 2048 * MiB / kPageSize;
 
   // A page's place is its number with the gap left out. A file that holds an image has each page there.
   uint32_t pages(Space space) const { return near_pages(space) + (space == Space::state ? kFarPages : 0); }

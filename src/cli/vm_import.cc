@@ -73,7 +73,9 @@ class Import {
     const bool is_of_eighth = format == vm::kForkedImageFormat || needs_eighth_level(journal->state());
     if (!is_of_eighth && !request_.drill && !needs_seventh_level(journal->state()) && !vm::is_paged(format))
       return {};
-    const auto needed = is_of_eighth ? kEighthLevel : kSeventhLevel;
+    const auto needed = needs_ninth_level(journal->state()) ? kNinthLevel
+                        : is_of_eighth                      ? kEighthLevel
+                                                            : kSeventhLevel;
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");

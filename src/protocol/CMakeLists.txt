@@ -5,7 +5,7 @@ keel_library(keel_protocol
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/awaited.cc devices/waiting_clients.cc devices/clients.cc devices/inbox_tables.cc devices/key_table.cc
           devices/awaited_pages.cc devices/caller_fence.cc devices/key_table_upkeep.cc devices/key_takers.cc
-          devices/page_cache.cc devices/paged_clients.cc devices/paged_clients_upkeep.cc devices/table.cc
+          devices/page_cache.cc devices/paged_clients.cc devices/paged_clients_upkeep.cc devices/retired_names.cc devices/table.cc
           holder/lobby.cc holder/primary_tables.cc
           devices/console.cc holder/primary_console.cc holder/primary_copies.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc

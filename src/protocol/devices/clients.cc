@@ -12,6 +12,8 @@ class JournalClients final : public Clients {
 
   const Client* find(const std::string& name) override { return table().find(name); }
 
+  Standing standing_of(const std::string&, const std::string&) override { return Standing::free; }
+
   std::optional<Likeness> find_request(const RequestKey& key) override {
     const Replies::Reply* reply = journal_.state().replies.find(key);
     if (reply == nullptr) return std::nullopt;

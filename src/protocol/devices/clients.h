@@ -17,6 +17,8 @@ class Clients {
     uint64_t digest = 0;  // Of the body.
     uint64_t tag = 0;     // Its hash, or 0 for none.
   };
+  // Of a name that `find` does not give, for one who would use it. Another's has been retired.
+  enum class Standing : uint8_t { free, anothers, no_room };
   struct Listing {
     std::vector<Client> clients;
     std::optional<uint32_t> next;
@@ -25,6 +27,7 @@ class Clients {
   virtual ~Clients() = default;
 
   virtual const Client* find(const std::string& name) = 0;  // Valid until the next change.
+  virtual Standing standing_of(const std::string& name, const std::string& owner) = 0;
   virtual std::optional<Likeness> find_request(const RequestKey& key) = 0;
   virtual std::optional<std::string> reply_to(const RequestKey& key) = 0;  // Nothing if the guest gave none.
   virtual Listing list(uint32_t from, size_t count) = 0;  // `from` is 0, or an earlier `next`.

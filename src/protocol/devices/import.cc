@@ -109,11 +109,24 @@ void note_eighth_level(Journal& journal) {
     journal.record(device::NeedsLevel{kEighthLevel});
 }
 
-bool has_far_pages(std::string_view changes) {
+bool needs_ninth_level(const DeviceEvent& event) {
+  const auto* marks = std::get_if<device::TableMarks>(&event);
+  return marks != nullptr && marks->table >= device::TableName::retired_names;
+}
+
+bool needs_ninth_level(const DeviceState& state) {
+  return std::ranges::any_of(state.tables, [](const auto& each) { return needs_ninth_level(each.second); });
+}
+
+uint32_t level_for_pages(std::string_view changes) {
+  uint32_t level = 0;
   while (const auto patch = take_patch(changes)) {
-    if (ImageSizes::is_far(patch->header.space, patch->header.page)) return true;
+    if (!ImageSizes::is_far(patch->header.space, patch->header.page)) continue;
+    if (patch->header.page - ImageSizes::kFirstFarPage >= ImageSizes::kFarPagesOfEighthLevel)
+      return kNinthLevel;
+    level = kEighthLevel;
   }
-  return false;
+  return level;
 }
 
 Bytes awaiting_import() {

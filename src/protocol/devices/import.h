@@ -26,7 +26,11 @@ bool needs_seventh_level(const DeviceState& state);
 // A host of 0.5.0 would misread it, or has no place for some of its pages.
 bool needs_eighth_level(const DeviceEvent& event);
 bool needs_eighth_level(const DeviceState& state);
-bool has_far_pages(std::string_view changes);
+// A host of 0.6.0, likewise.
+bool needs_ninth_level(const DeviceEvent& event);
+bool needs_ninth_level(const DeviceState& state);
+// The level from which every replica has a place for these pages. 0 if that is so at any.
+uint32_t level_for_pages(std::string_view changes);
 // Before each checkpoint at the eighth level.
 void note_eighth_level(Journal& journal);
 

@@ -56,12 +56,12 @@ Result<std::string> as_answer(std::optional<std::string> reply) {
 // No ticket is ever used twice, so a guest's second reply to a request cannot answer a later one.
 Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit,
              const std::function<Time()>& now, std::function<uint64_t()> random,
-             std::function<bool()> at_eighth_level)
+             std::function<Version()> level)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
       tables_(std::make_unique<InboxTables>(
           journal, InboxTables::Sources{now, std::move(random), std::bind_front(&Inbox::names_in_use, this),
-                                        after_commit_, std::move(at_eighth_level)})),
+                                        after_commit_, std::move(level)})),
       waiting_clients_(journal, {std::bind_front(&Inbox::is_past, this),
                                  [this](const RequestKey& key, const Awaited::Reply& reply) {
                                    if (!reply.place) file(key, reply.digest, reply.text);
@@ -85,7 +85,7 @@ Inbox::Wait Inbox::wait_of(const Submission& submission) const {
   const bool has_pages = tables_->pages().attempt([&] {
     if (submission.awaits) waiting_clients_.late_numbers(entry_of(submission), *submission.awaits);
     const RequestKey key = key_of(submission);
-    clients().find(key.client);
+    if (clients().find(key.client) == nullptr) clients().standing_of(key.client, submission.owner);
     reply_to(key);
     if (!submission.idempotency || knows(key)) return;
     KeyTable& keys = tables_->keys();
@@ -222,7 +222,12 @@ Floor Inbox::floor_of(const std::string& entry, const std::string& owner) const 
 
 Result<> Inbox::check_owner(const std::string& entry, const std::string& owner) const {
   const Clients::Client* client = clients().find(entry);
-  if (client == nullptr || client->owner.empty() || client->owner == owner) return {};
+  if (client != nullptr && (client->owner.empty() || client->owner == owner)) return {};
+  const auto standing = client != nullptr ? Clients::Standing::anothers : clients().standing_of(entry, owner);
+  if (standing == Clients::Standing::free) return {};
+  if (standing == Clients::Standing::no_room)
+    return fail(Errc::forbidden,
+                "the VM has no room for more clients' names; use one from `keel vm clients`");
   return fail(Errc::forbidden, "the client name {} belongs to another certificate's holder", name_in(entry));
 }
 

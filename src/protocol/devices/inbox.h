@@ -7,6 +7,7 @@
 #include "protocol/devices/clients.h"
 #include "protocol/devices/waiting_clients.h"
 #include "protocol/wire/submission.h"
+#include "protocol/wire/version.h"
 
 namespace keel {
 
@@ -49,7 +50,7 @@ class Inbox {
   };
 
   Inbox(Journal& journal, Generation generation, AfterCommit after_commit, const std::function<Time()>& now,
-        std::function<uint64_t()> random, std::function<bool()> at_eighth_level);
+        std::function<uint64_t()> random, std::function<Version()> level);
   ~Inbox();
   InboxTables& tables() const { return *tables_; }
   bool attempt(const std::function<void()>& reads) const;

@@ -14,18 +14,18 @@ void InboxTables::reopen() {
   keys_ = std::make_unique<KeyTable>(journal_, pages_, sources_.random, sources_.now);
   awaited_.emplace(journal_, pages_, sources_.random, sources_.after_commit);
   if (journal_.state().has_paged_clients())
-    paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.at_eighth_level);
+    paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.level);
 }
 
 // An earlier holder may have known of the level before this one.
 bool InboxTables::pages_awaited_replies() const {
   return paged_ &&
-         (sources_.at_eighth_level() || journal_.state().tables.contains(Table::Name::awaited_replies));
+         (sources_.level() >= kEighthLevel || journal_.state().tables.contains(Table::Name::awaited_replies));
 }
 
 bool InboxTables::move_clients_to_pages() {
   if (!PagedClients::would_fit(journal_.state())) return false;
-  paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.at_eighth_level).move_in();
+  paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.level).move_in();
   return true;
 }
 
@@ -50,9 +50,9 @@ Bytes InboxTables::take_changes(CheckpointNumber number) {
 
 bool has_sound_tables(const DeviceState& state, ImageSizes sizes) {
   using enum Table::Name;
-  return std::ranges::all_of(
-             std::array{names, replies, keys, call_keys, call_responses, awaited_replies, swap_numbers},
-             [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
+  return std::ranges::all_of(std::array{names, replies, keys, call_keys, call_responses, awaited_replies,
+                                        swap_numbers, retired_names},
+                             [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
          AwaitedPages::is_sound(state) && (!state.has_paged_clients() || PagedClients::would_fit(state));
 }
 

@@ -14,7 +14,7 @@ class InboxTables {
     std::function<uint64_t()> random;
     Clients::Spared spared;
     AwaitedPages::AfterCommit after_commit;
-    std::function<bool()> at_eighth_level;
+    std::function<Version()> level;
   };
 
   InboxTables(Journal& journal, Sources sources);

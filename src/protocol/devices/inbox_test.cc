@@ -183,7 +183,7 @@ TEST_P(AwaitedReplies, ACopyKeepsThemLikeAnyOthers) {
 }
 
 TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
-  at_eighth_level = false;
+  level = kSeventhLevel;
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   send_awaiting(1, {1}, "quiet");
@@ -208,7 +208,7 @@ TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) 
 }
 
 TEST_P(AwaitedReplies, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
-  at_eighth_level = false;
+  level = kSeventhLevel;
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   for (const uint64_t number : all) send_awaiting(number, all);
@@ -438,6 +438,55 @@ TEST_P(ShortLivedNames, KeepTheirNumbersIfTheyAreAssignedOnceRetired) {
   reload();
   EXPECT_EQ(ask(kEast, "desk", number), "too_old");
   EXPECT_TRUE(ask(kEast, "desk", kStart + jobs).starts_with("run"));
+}
+
+TEST_P(ShortLivedNames, StayTheirOwnersOnceRetired) {
+  if (!GetParam()) return;  // Below the ninth level, nothing is kept of them.
+  const uint64_t number = kStart + jobs / 5;
+  const auto is_listed = [this](const std::string& name) {
+    return std::ranges::count(list_clients(), name, &ClientStatus::name) > 0;
+  };
+  for (const char* name : {"desk", "returns"}) ask(kWest, name, number);
+  run_jobs([](uint64_t) { return kWest; });
+  ASSERT_FALSE(is_listed("desk") || is_listed("returns"));
+  const int before = runs;
+  EXPECT_EQ(ask(kEast, "desk", number), "forbidden");
+  for (uint64_t index = 0; index < jobs; ++index)
+    ASSERT_EQ(ask(kEast, job(index), kStart + index), "forbidden");
+  EXPECT_EQ(ask(kWest, "desk", number), "too_old");
+  EXPECT_EQ(runs, before);
+  EXPECT_TRUE(ask(kEast, "new", 1).starts_with("run"));
+
+  // An operator can still free one.
+  EXPECT_TRUE(ask(kWest, "returns", kStart + jobs).starts_with("run"));
+  ASSERT_TRUE(remove("returns"));
+  reload();
+  EXPECT_EQ(ask(kEast, "returns", number), "too_old");
+  EXPECT_TRUE(ask(kEast, "returns", kStart + jobs + 1).starts_with("run"));
+}
+
+TEST_P(ShortLivedNames, LeaveNothingThatAnOlderHolderCouldMeet) {
+  level = kEighthLevel;
+  run_jobs([](uint64_t) { return kWest; });
+  EXPECT_FALSE(journal.state().tables.contains(Table::Name::retired_names));
+}
+
+TEST_P(ShortLivedNames, AreRefusedOnceNoMoreCanBeRetired) {
+  if (!GetParam()) return;
+  ask(kWest, "known", 1);
+  // A table whose log has nearly all of its chunks.
+  constexpr uint32_t kChunks = Table::kBytesForRetiredNames / MiB - 2;
+  Table::Layout layout{.index = {0}};
+  for (uint32_t chunk = 1; chunk <= kChunks; ++chunk) layout.log.push_back(chunk);
+  const uint64_t end = (kChunks + 1) * MiB;
+  const auto name = Table::Name::retired_names;
+  journal.record(Table::as_event(name, layout));
+  journal.record(device::TableMarks{name, MiB, end, end, 1});
+  reload();
+  EXPECT_EQ(ask(kWest, "new", 1), "forbidden");
+  EXPECT_EQ(ask(kWest, "known", 2), "run 2");
+  EXPECT_EQ(ask(kEast, "keel", 1), "run 3");
+  EXPECT_EQ(ask("host:h1", "gateway:1-0", 1), "run 4");
 }
 
 TEST_P(ShortLivedNames, AreNotRetiredWithARequestOpen) {

@@ -76,13 +76,14 @@ Record decode_value(const Table::Entry& entry) {
 }  // namespace
 
 PagedClients::PagedClients(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw,
-                           Spared spared, std::function<bool()> at_eighth_level)
+                           Spared spared, std::function<Version()> level)
     : journal_(journal),
       pages_(pages),
       spared_(std::move(spared)),
-      at_eighth_level_(std::move(at_eighth_level)),
+      level_(std::move(level)),
       names_(Table::Name::names, journal, pages, draw),
       replies_(Table::Name::replies, journal, pages, draw),
+      retired_(journal, pages, draw),
       totals_(read_note<Totals>(journal.state(), extension::kPagedClients)),
       settled_(std::clamp(totals_.counted, replies_.begin(), replies_.end())) {
   totals_.counted = settled_;
@@ -236,6 +237,17 @@ const Clients::Client* PagedClients::find(const std::string& name) {
   return found != nullptr && !found->forgotten ? &found->client : nullptr;
 }
 
+// No other owner can send under one of Keel's own names, or under an owner's entry for the common name.
+bool PagedClients::is_open_to_all(const std::string& name, const std::string& owner) {
+  return limits::valid_name(name) && !senders::is_keels(owner);
+}
+
+Clients::Standing PagedClients::standing_of(const std::string& name, const std::string& owner) {
+  if (retired_.empty() || !is_open_to_all(name, owner)) return Standing::free;
+  if (retired_.is_anothers(print_of(name), owner)) return Standing::anothers;
+  return retired_.is_full() ? Standing::no_room : Standing::free;
+}
+
 std::optional<Table::Entry> PagedClients::find_reply(const RequestKey& key, size_t most) {
   // So a new request, whose number is its client's highest, reads no index.
   const Client* client = find(key.client);
@@ -338,6 +350,8 @@ void PagedClients::remove(const std::string& name) {
   known.client = {name};
   known.void_before = replies_.end();
   known.forgotten = true;
+  if (!retired_.empty())
+    retired_.add(print_of(name), RetiredNames::kNobody);  // It may once have been retired.
 }
 
 PagedClients::ShareId PagedClients::share_of(const Name& name, uint64_t position) {
@@ -391,7 +405,7 @@ void PagedClients::count(Name& name, ShareId id, uint64_t number, size_t size) {
   client.last_number = std::max(client.last_number, Floor(number));
   client.answered_last = number;
   // Keel's own senders await the replies that they need.
-  if (client.replies == 0 && !senders::is_keels(client.owner) && at_eighth_level_()) {
+  if (client.replies == 0 && !senders::is_keels(client.owner) && level_() >= kEighthLevel) {
     name.tally = Tally{};
     ++totals_.tallies;
   }
@@ -459,6 +473,7 @@ void PagedClients::record() {
   if (must_settle_) settle();
   names_.record();
   replies_.record();
+  retired_.record();
 }
 
 }  // namespace keel

@@ -1,4 +1,4 @@
-// Clients' names and latest replies, in two tables.
+// Clients' names and latest replies, in two tables. A third has the owners of retired names.
 //
 // A reply goes straight to the end of its table. What it changes in its name's record and its owner's share
 // is kept in memory, and written for many replies at once, which is called settling. A new name waits in the
@@ -12,7 +12,8 @@
 #include <unordered_map>
 
 #include "protocol/devices/clients.h"
-#include "protocol/devices/table.h"
+#include "protocol/devices/retired_names.h"
+#include "protocol/wire/version.h"
 
 namespace keel {
 
@@ -57,13 +58,14 @@ class PagedClients final : public Clients {
   };
 
   PagedClients(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw, Spared spared,
-               std::function<bool()> at_eighth_level);
+               std::function<Version()> level);
   // Only a forged export holds what does not.
   static bool would_fit(const DeviceState& state);
   // Takes all names and replies from the journal, as one change.
   void move_in();
 
   const Client* find(const std::string& name) override;
+  Standing standing_of(const std::string& name, const std::string& owner) override;
   std::optional<Likeness> find_request(const RequestKey& key) override;
   std::optional<std::string> reply_to(const RequestKey& key) override;
   Listing list(uint32_t from, size_t count) override;
@@ -107,7 +109,8 @@ class PagedClients final : public Clients {
   struct Idle {
     Floor floor;
     uint64_t position = 0;
-    Table::Hash hash = 0;
+    RetiredNames::Print name;
+    RetiredNames::Owner owner = RetiredNames::kNobody;  // If that need not be kept.
 
     auto operator<=>(const Idle&) const = default;
   };
@@ -124,11 +127,13 @@ class PagedClients final : public Clients {
   // paged_clients.cc
   // The owners that a floor binds together. VMs cannot number their calls above what clients have used.
   static std::string group_of(const std::string& owner);
+  static bool is_open_to_all(const std::string& name, const std::string& owner);
   static Filed parse(const Table::Entry& entry);
   static std::optional<ShareId> share_in(const Table::Entry& entry);  // Nothing for a name's record.
   static Name parse_name(const Table::Entry& entry);
   static Share parse_share(const Table::Entry& entry);
   static ShareId share_of(const Name& name, uint64_t position);
+  RetiredNames::Print print_of(std::string_view name) const { return {hash64(name), names_.hash(name)}; }
   void add_reply(const Filed& filed, std::string_view text);
   void add_name(Name& name);
   Name* look_up(const std::string& name);  // Without counting new replies first.
@@ -160,9 +165,10 @@ class PagedClients final : public Clients {
   Journal& journal_;
   PageCache& pages_;
   Spared spared_;
-  std::function<bool()> at_eighth_level_;
+  std::function<Version()> level_;
   Table names_;
   Table replies_;
+  RetiredNames retired_;
   Totals totals_;
   std::unordered_map<std::string, Cached<std::optional<Name>>> known_names_;
   std::unordered_map<ShareId, Cached<Share>> known_shares_;

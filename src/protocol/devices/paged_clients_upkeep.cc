@@ -43,6 +43,7 @@ void PagedClients::keep_up() {
     table->catch_up();
     journal_.touch();  // Or an idle VM would leave the same work to each of its holders.
   }
+  retired_.keep_up();
   if (!count_new()) return;
   // Without spare room no reply comes to make it due.
   if (dropping_ || is_settling_due() || spare_bytes() < 0) {
@@ -162,7 +163,7 @@ void PagedClients::clean_names() {
 
 void PagedClients::retire_names() {
   if (!census_ && retiring_.empty()) {
-    if (totals_.names < std::max(kMostNames, next_census_)) return;
+    if (totals_.names < std::max(kMostNames, next_census_) || retired_.is_full()) return;
     census_ = {names_.begin(), names_.end()};
   }
   if (census_) {
@@ -182,8 +183,11 @@ bool PagedClients::take_census(Census& census) {
     if (is_latest && !share_in(entry)) {
       const auto [client, former, void_before, forgotten, tally] = parse_name(entry);
       const bool may_retire = !client.owner.empty() && !client.owner.starts_with(senders::kGateway);
+      const RetiredNames::Owner owner = is_open_to_all(client.name, client.owner)
+                                            ? RetiredNames::hash_of(client.owner)
+                                            : RetiredNames::kNobody;
       if (may_retire && client.replies == 0 && void_before <= replies_.begin())
-        census.idle[client.owner].push_back({client.floor, entry.position, names_.hash(entry.key())});
+        census.idle[client.owner].push_back({client.floor, entry.position, print_of(client.name), owner});
     }
     census.position = entry.next;
     return census.position < census.end;
@@ -227,11 +231,14 @@ void PagedClients::retire_some() {
   for (const std::string& name : changed_names_) spared.insert(names_.hash(name));
   auto& [owner, names] = *retiring_.begin();
   const std::span turn = std::span(names).last(std::min(names.size(), Table::kEntriesPerTurn));
+  // An earlier holder may have known of the level before this one.
+  const bool keeps_owners = level_() >= kNinthLevel || !retired_.empty();
   Floor floor;
   const auto done = std::ranges::remove_if(turn, [&](const Idle& idle) {
-    return spared.contains(idle.hash) || pages_.attempt([&] {
+    return spared.contains(idle.name.secret) || pages_.attempt([&] {
       // A name that has been used since the census has a later record.
-      if (!names_.unlist(idle.hash, idle.position)) return;
+      if (!names_.unlist(idle.name.secret, idle.position)) return;
+      if (keeps_owners && idle.owner != RetiredNames::kNobody) retired_.add(idle.name, idle.owner);
       floor = std::max(floor, idle.floor);
       --totals_.names;
       settle_soon();

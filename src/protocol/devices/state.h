@@ -118,7 +118,7 @@ struct Salvaged {
 struct Filed {
   uint64_t ticket = 0;
 };
-// Those from `call_keys` on are of the eighth level.
+// Those from `call_keys` on are of the eighth level, and `retired_names` is of the ninth.
 enum class TableName : uint8_t {
   names,
   replies,
@@ -126,7 +126,8 @@ enum class TableName : uint8_t {
   call_keys,
   call_responses,
   awaited_replies,
-  swap_numbers
+  swap_numbers,
+  retired_names
 };
 // Positions in a table's log.
 struct TableMarks {

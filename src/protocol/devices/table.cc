@@ -44,6 +44,9 @@ PageRange region_of(Table::Name name, ImageSizes sizes) {
   if (name == call_keys) return {Space::state, kFar, kCallKeys};
   if (name == call_responses) return {Space::state, kFar + kCallKeys, kCallResponses};
   if (name == awaited_replies) return {Space::state, kFar + kCallKeys + kCallResponses, kAwaited};
+  if (name == retired_names)
+    return {Space::state, kFar + ImageSizes::kFarPagesOfEighthLevel,
+            Table::kBytesForRetiredNames / kPageSize};
   return {Space::state, kFar + kCallKeys + kCallResponses + kAwaited,
           Table::kBytesForSwapNumbers / kPageSize};
 }
@@ -98,6 +101,10 @@ bool Table::is_sound(Name name, const DeviceState& state, ImageSizes sizes) {
          layout.index.size() == (uint64_t{buckets} + kChunkPages - 1) / kChunkPages &&
          (buckets > 0 || begin == end) && chunks.size() == layout.log.size() + layout.index.size() &&
          (chunks.empty() || *chunks.rbegin() < region_of(name, sizes).count / kChunkPages);
+}
+
+device::Extension Table::as_event(Name name, const Layout& layout) {
+  return as_note(extension::kTableLayout, note_key(name), layout);
 }
 
 void Table::grow_to(ImageSizes sizes) { chunks_ = region_of(marks_.table, sizes).count / kChunkPages; }
@@ -186,8 +193,7 @@ void Table::drop_through(const Entry& entry) {
 }
 
 void Table::record() {
-  if (std::exchange(layout_changed_, false))
-    journal_.record(as_note(extension::kTableLayout, note_key(marks_.table), layout_));
+  if (std::exchange(layout_changed_, false)) journal_.record(as_event(marks_.table, layout_));
   if (std::tie(marks_.begin, marks_.indexed, marks_.buckets) !=
       std::tie(recorded_.begin, recorded_.indexed, recorded_.buckets)) {
     journal_.record(marks_);

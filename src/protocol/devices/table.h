@@ -48,7 +48,9 @@ class Table {
   static constexpr size_t kBytesForCallResponses = 1280 * MiB;
   static constexpr size_t kBytesForAwaitedReplies = 3072 * MiB;
   static constexpr size_t kBytesForSwapNumbers = 2048 * MiB;
-  static_assert(kBytesForCallKeys + kBytesForCallResponses + kBytesForAwaitedReplies + kBytesForSwapNumbers ==
+  static constexpr size_t kBytesForRetiredNames = 2048 * MiB;
+  static_assert(kBytesForCallKeys + kBytesForCallResponses + kBytesForAwaitedReplies + kBytesForSwapNumbers +
+                    kBytesForRetiredNames ==
                 ImageSizes::kFarPages * kPageSize);
 
   struct Entry {
@@ -71,6 +73,7 @@ class Table {
   Table(Name name, Journal& journal, PageCache& pages, std::function<uint64_t()> draw);
   // Whether a state from outside describes a table that fits these sizes.
   static bool is_sound(Name name, const DeviceState& state, ImageSizes sizes);
+  static device::Extension as_event(Name name, const Layout& layout);
   void grow_to(ImageSizes sizes);
 
   uint64_t begin() const { return marks_.begin; }
@@ -108,6 +111,7 @@ class Table {
   Hash hash(std::string_view key) const;
   // Lookups then miss until `catch_up` has been called often enough.
   bool is_far_behind() const { return end() - marks_.indexed > MiB; }
+  bool is_caught_up() const { return marks_.indexed == end(); }
 
  private:
   struct Bucket;

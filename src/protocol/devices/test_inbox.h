@@ -131,8 +131,8 @@ class TestInbox {
   }
 
   bool at_seventh_level;
-  bool at_eighth_level = true;
-  bool disk_reads = true;  // For upkeep.
+  Version level = kNinthLevel;  // If it is the seventh or more.
+  bool disk_reads = true;       // For upkeep.
   TestImage image;
   Journal journal = Journal::load({}).value();
   std::vector<std::function<void()>> held;
@@ -150,7 +150,7 @@ class TestInbox {
     inbox.emplace(
         journal, Generation{++generation},
         [this](std::function<void()> action) { held.push_back(std::move(action)); }, [this] { return clock; },
-        [this] { return checkpoints + 1; }, [this] { return at_seventh_level && at_eighth_level; });
+        [this] { return checkpoints + 1; }, [this] { return at_seventh_level ? level : kSeventhLevel - 1; });
     inbox->tables().keys().grow_to(image.sizes);
   }
 

@@ -37,7 +37,7 @@ void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
   if (!shelf::importable(changes.view(), local_.meta().sizes)) {
     return done(fail(Errc::invalid, "the part is malformed, or does not fit the VM"));
   }
-  if (context_.level() < kEighthLevel && has_far_pages(changes.view())) return done(too_new());
+  if (context_.level() < level_for_pages(changes.view())) return done(too_new());
   if (!so_far.open && !lineage::as_imported(journal_.state())) return done(has_run());
   if (number > so_far.parts) {
     if (!so_far.open) return done(fail(Errc::conflict, "the VM is not being imported"));
@@ -59,7 +59,8 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
   if (so_far.open) {
     const auto is_too_new = [level = context_.level()](const DeviceEvent& event) {
       return (level < kSeventhLevel && needs_seventh_level(event)) ||
-             (level < kEighthLevel && needs_eighth_level(event));
+             (level < kEighthLevel && needs_eighth_level(event)) ||
+             (level < kNinthLevel && needs_ninth_level(event));
     };
     if (std::ranges::any_of(events, is_too_new)) return done(too_new());
     for (DeviceEvent& event : events) journal_.record(std::move(event));

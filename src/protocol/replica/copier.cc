@@ -106,6 +106,8 @@ void Copier::pump() {
 uint32_t Copier::pages_of(Space space) const {
   const ImageSizes& sizes = feed_.local.meta().sizes;
   if (space != Space::state || its_shelf_pages_ > ImageSizes::kFarPages) return sizes.pages(space);
+  if (its_shelf_pages_ > ImageSizes::kFarPagesOfEighthLevel)
+    return sizes.near_pages(space) + ImageSizes::kFarPagesOfEighthLevel;
   return its_shelf_pages_ > ImageSizes::kShelfPages ? sizes.near_pages(space)
                                                     : ImageSizes::kStatePages + ImageSizes::kShelfPages;
 }
