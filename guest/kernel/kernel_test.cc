@@ -21,6 +21,25 @@ TEST_P(Kernel, ThreadsKeepTheirOwnStateAndShareLocks) {
   EXPECT_EQ(expect_as_on_linux("futexes"), 0);
 }
 
+// The first way is the runner's own sleep.
+TEST_P(Kernel, NoWaitForATimeOfDayEndsEarlyWhenTheWallClockGoesBack) {
+  for (const char* way : {"0", "1", "2", "3", "4"}) {
+    start({.guest = "native", .arguments = {"time-of-day", way}});
+    ASSERT_TRUE(vm->run_until([&] { return vm->console.ends_with("waiting\n"); }));
+    vm->run_for(50ms);
+    vm->machine->finish();
+    ASSERT_TRUE(ends());
+    // Against the monotonic clock, the next host's date is then behind the last one's.
+    StatePage page;
+    std::memcpy(page.bytes(), vm->memory.read(0).data(), kPageSize);
+    page.state.monotonic_ns += Duration(1500ms).count();
+    vm->memory.apply({{.sum = page_sum(page.bytes())}, {page.bytes(), kPageSize}});
+    vm->resume();
+    ASSERT_TRUE(ends());
+    EXPECT_THAT(vm->console, testing::EndsWith("in time\ndone\n")) << way;
+  }
+}
+
 TEST_P(Kernel, AThreadThatOnlyComputesIsPreempted) { EXPECT_EQ(expect_as_on_linux("spinning"), 0); }
 
 TEST_P(Kernel, ThreadsGiveBackTheirMemory) { EXPECT_EQ(expect_as_on_linux("many-threads", 3000), 0); }

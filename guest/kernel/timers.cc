@@ -22,9 +22,8 @@ class IntervalTimer {
   }
 
   itimerspec setting() const {
-    const int64_t deadline = timer_.deadline();
     return {to_timespec(interval_),
-            to_timespec(deadline == kNever ? 0 : std::max(deadline - now(), kMicrosecond))};
+            to_timespec(timer_.deadline() == kNever ? 0 : std::max(due_ - time(), kMicrosecond))};
   }
 
   // Returns the setting before.
@@ -50,7 +49,9 @@ class IntervalTimer {
   }
 
   void expire() {
-    const int64_t count = interval_ == 0 ? 1 : 1 + std::max<int64_t>(time() - due_, 0) / interval_;
+    const int64_t late = time() - due_;
+    if (late < 0) return arm();  // The wall clock has gone back since this was armed.
+    const int64_t count = interval_ == 0 ? 1 : 1 + late / interval_;
     on_expiry_(count);
     due_ += count * interval_;
     if (interval_ != 0) arm();

@@ -1,6 +1,7 @@
 // Scenarios about descriptors, pipes and readiness.
 #include <fcntl.h>
 #include <poll.h>
+#include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
@@ -81,6 +82,42 @@ void timer_file(uint64_t) {
   SHOW(poll(&entry, 1, -1));
 }
 
+// Waits for a time of day, in the way that `way` numbers. Only the first needs no kernel.
+void time_of_day(uint64_t way) {
+  itimerspec due{};
+  clock_gettime(CLOCK_REALTIME, &due.it_value);
+  due.it_value.tv_sec += 2;
+  if (way > 0) new_pipe();
+  const auto announce = [] { dprintf(STDOUT_FILENO, "waiting\n"); };
+  if (way <= 1) {
+    announce();
+    clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &due.it_value, nullptr);
+  } else if (way == 2) {
+    sem_t never;
+    sem_init(&never, 0, 0);
+    announce();
+    sem_timedwait(&never, &due.it_value);
+  } else if (way == 3) {
+    const int timer = timerfd_create(CLOCK_REALTIME, 0);
+    timerfd_settime(timer, TFD_TIMER_ABSTIME, &due, nullptr);
+    announce();
+    uint64_t count = 0;
+    read(timer, &count, sizeof count);
+  } else {
+    timer_t timer{};
+    std::signal(SIGALRM, [](int) {});
+    timer_create(CLOCK_REALTIME, nullptr, &timer);
+    timer_settime(timer, TIMER_ABSTIME, &due, nullptr);
+    announce();
+    pause();
+  }
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  const bool early =
+      std::pair(now.tv_sec, now.tv_nsec) < std::pair(due.it_value.tv_sec, due.it_value.tv_nsec);
+  std::puts(early ? "early" : "in time");
+}
+
 void too_many(uint64_t) {
   close_range(3, UINT32_MAX, 0);
   const rlimit few{6, 6};
@@ -151,8 +188,12 @@ void restore_terminal(uint64_t) {
     SHOW(tcgetattr(STDOUT_FILENO, &found) == 0 ? tcsetattr(STDOUT_FILENO, when, &found) : 0);
 }
 
-const Scenarios kScenarios{{"stream", stream},           {"restore-terminal", restore_terminal},
-                           {"broken-pipe", broken_pipe}, {"timer-file", timer_file},
-                           {"too-many", too_many},       {"random-descriptors", random_descriptors}};
+const Scenarios kScenarios{{"stream", stream},
+                           {"restore-terminal", restore_terminal},
+                           {"broken-pipe", broken_pipe},
+                           {"timer-file", timer_file},
+                           {"time-of-day", time_of_day},
+                           {"too-many", too_many},
+                           {"random-descriptors", random_descriptors}};
 
 }  // namespace

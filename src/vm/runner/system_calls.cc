@@ -274,22 +274,27 @@ std::optional<int64_t> SystemCalls::read_clock(uint64_t clock) const {
   }
 }
 
+// The wall clock can go back during a sleep, so one until a time ends only when its clock shows that time.
 int64_t SystemCalls::sleep(uint64_t clock, uint64_t flags, uint64_t address) {
+  const bool until_a_time = (flags & TIMER_ABSTIME) != 0;
   int64_t& deadline = guest_.state.sleep_until_ns;
-  if (deadline == 0) {  // Otherwise the sleep began on another host.
-    const auto time = get<timespec>(address);
-    if (!time) return -EFAULT;
-    const auto now = read_clock(clock);
-    if (!now || time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecond) return -EINVAL;
-    int64_t duration = std::min(time->tv_sec, INT64_MAX / 2 / kSecond) * kSecond + time->tv_nsec;
-    if ((flags & TIMER_ABSTIME) != 0) duration -= *now;
-    deadline = guest_.clock() + std::max<int64_t>(duration, 1);
-    guest_.state.sleep_counts_standstills =
-        counts_standstills(static_cast<clockid_t>(clock), (flags & TIMER_ABSTIME) != 0) ? 1 : 0;
+  for (bool has_slept = false;; has_slept = true) {
+    if (deadline == 0) {  // Otherwise the sleep began on another host.
+      const auto time = get<timespec>(address);
+      if (!time) return -EFAULT;
+      const auto now = read_clock(clock);
+      if (!now || time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecond) return -EINVAL;
+      int64_t duration = std::min(time->tv_sec, INT64_MAX / 2 / kSecond) * kSecond + time->tv_nsec;
+      if (until_a_time) duration -= *now;
+      if (has_slept && duration <= 0) return 0;
+      deadline = guest_.clock() + std::max<int64_t>(duration, 1);
+      guest_.state.sleep_counts_standstills =
+          counts_standstills(static_cast<clockid_t>(clock), until_a_time) ? 1 : 0;
+    }
+    scheduler_.wait(deadline, kNoInput);
+    deadline = 0;
+    if (!until_a_time) return 0;
   }
-  scheduler_.wait(deadline, kNoInput);
-  deadline = 0;
-  return 0;
 }
 
 }  // namespace keel::vm
