@@ -2,12 +2,11 @@
 
 import shutil
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_files import console
 from test_languages import SOURCES, output
 from test_processes import add_gunicorn
@@ -67,15 +66,14 @@ def test_a_supervisor_does_not_kill_its_worker_for_one(start_cluster, root, stan
     assert "credited" in transfer_across(standstill, c, root, "monotonic", longest_sleep)
 
 
-@open_bug("a supervisor that goes by the wall clock kills its worker after a long stop")
-def test_nor_does_one_that_goes_by_the_wall_clock(steady_cluster, root):
-    assert "credited" in transfer_across(stop, steady_cluster, root, "time", 0.1)
-
-
-@open_bug("after its primary's crash, the monotonic clock counts the rest of a guest's sleep", race=True)
 def test_nor_does_one_that_slept_as_its_primary_crashed(start_cluster, root):
     c = start_cluster(hosts=3, racks=3, lease_members=1)
     assert "credited" in transfer_across(crash, c, root, "monotonic", 60)
+
+
+@pytest.mark.parametrize("standstill", [stop, nullcontext])
+def test_one_that_goes_by_the_wall_clock_does_as_it_would_for_a_silent_bank(steady_cluster, root, standstill):
+    assert "credited" not in transfer_across(standstill, steady_cluster, root, "time", 0.1)
 
 
 @pytest.mark.parametrize("ways", [

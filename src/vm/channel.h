@@ -86,7 +86,8 @@ struct Control {
   std::atomic<uint64_t>
       terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.
-  std::atomic<int64_t> clock_ns, clock_wall_ns;  // MachineStart::clock. Before the first lease.
+  std::atomic<int64_t> clock_ns, clock_wall_ns;        // MachineStart::clock. Before the first lease.
+  std::atomic<int64_t> alive_from_ns, alive_until_ns;  // MachineStart::alive, likewise.
   std::atomic<uint32_t> hold_swaps;
   std::atomic<uint32_t> lists_wanted;  // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;

@@ -79,7 +79,7 @@ class RunnerMachine final : public Machine {
     link_->report_up(start_.report_up);
     link_->allow_paging(start_.allows_paging);
     link_->allow_copy_on_write(start_.allows_copy_on_write);
-    link_->set_clock(start_.clock);
+    link_->set_clock(start_.clock, start_.alive);
     if (start_.terminate) link_->terminate(*start_.terminate);
     if (start_.kill) link_->kill_program();
     // A prepared runner has rung already.

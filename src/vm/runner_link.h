@@ -38,7 +38,9 @@ class RunnerLink {
   bool started() const { return control_.started != 0; }
   void terminate(uint64_t restart) { control_.terminate = restart | 1; }
   void kill_program() { control_.kill = 1; }
-  void set_clock(GuestClock clock) {
+  void set_clock(GuestClock clock, Period alive) {
+    control_.alive_from_ns = Duration(alive.begin.time_since_epoch()).count();
+    control_.alive_until_ns = Duration(alive.end.time_since_epoch()).count();
     control_.clock_ns = clock.monotonic_ns;
     control_.clock_wall_ns = clock.wall_ns;
   }

@@ -36,6 +36,13 @@ void Grants::renew(const HostId& holder, Life life, Terms terms) {
   pulsed_->until = std::max(pulsed_->until, until);
 }
 
+void Grants::note_guest_alive() {
+  const Time now = context_.now();
+  if (released_) return;
+  if (now - guest_alive_.end > timing::kLease) guest_alive_.begin = now;
+  guest_alive_.end = now;
+}
+
 Terms Grants::grant(const HostId& holder, Life life) {
   const Terms terms = grant_pulse(context_, holder, life, std::nullopt);
   renew(holder, life, terms);

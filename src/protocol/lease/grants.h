@@ -15,6 +15,8 @@ class Grants {
   // Both are for the promised generation. `terms` are what the pulse has just granted to that life.
   void renew(const HostId& holder, Life life, Terms terms);
   Terms grant(const HostId& holder, Life life);
+  // With a renewal by another host that has run the VM. One that is still taking over has no guest.
+  void note_guest_alive();
   void release();    // That generation's guest has stopped for good.
   void supersede();  // A later generation is being promised.
 
@@ -23,6 +25,8 @@ class Grants {
   std::string why_unheard() const;
   Time renewed_at() const { return renewed_at_; }
   Time earlier_until() const { return earlier_until_; }
+  // The latest unbroken time for which this replica knows that the guest had its lease.
+  Period guest_alive() const { return guest_alive_; }
 
  private:
   // A grant that lasts only as far as its holder's pulse.
@@ -37,6 +41,7 @@ class Grants {
   Context& context_;
   Time renewed_at_ = kLongAgo;
   Time heard_until_ = kLongAgo;
+  Period guest_alive_;
   // To the promised generation.
   std::optional<Pulsed> pulsed_;
   Time fixed_until_ = kLongAgo;

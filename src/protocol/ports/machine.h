@@ -169,6 +169,12 @@ struct GuestClock {
   int64_t wall_ns = 0;
 };
 
+// By this host's clock. It is empty by default.
+struct Period {
+  Time begin = kLongAgo;
+  Time end = kLongAgo;
+};
+
 struct MachineStart {
   VmId vm;
   std::string name;
@@ -194,6 +200,8 @@ struct MachineStart {
   // The memory may take the format that processes and lazy mappings need, which a host of 0.4.0 cannot run.
   bool allows_paging = true;
   bool allows_copy_on_write = true;  // Likewise for pages that processes read together, and a host of 0.5.0.
+  // The guest is known to have lived then, on another host. An idle one has no checkpoints to show that.
+  Period alive;
 };
 
 struct Program;

@@ -168,6 +168,7 @@ bool Replica::given_up_by(const VmRecord& record) const {
 bool Replica::renew(const HostId& from, Life life, const Renewal& renewal, Terms terms) {
   if (!admit(from, {renewal.vm, renewal.replica, context_.life, renewal.generation})) return false;
   grants_.renew(from, life, terms);
+  if (from != context_.self() && log_.last().generation == meta_.promised) grants_.note_guest_alive();
   // The holder of an idle VM sends nothing else that would expose a lost request.
   ask_for_copy();
   return true;

@@ -53,9 +53,13 @@ void Guest::resume() {
   // The clock goes on from where it was saved. Only the wall clocks show the time spent down.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
-  // An idle guest has no checkpoints, so after a crash it may well have lived for some of that time.
-  active_until_ =
-      clock_zero_ + Duration(std::clamp(state.next_cut_by, state.monotonic_ns, state.monotonic_ns + down));
+  // An idle guest has no checkpoints, so after a crash it may well have lived for some of that time. Only
+  // what this host has seen of that counts, since a guess could make a timeout run out in a standstill.
+  const Time saved = clock_zero_ + Duration(state.monotonic_ns);
+  const Duration seen_alive =
+      Time(Duration(control.alive_until_ns)) - std::max(Time(Duration(control.alive_from_ns)), saved);
+  const int64_t lived = std::min(seen_alive.count(), state.next_cut_by - state.monotonic_ns);
+  active_until_ = saved + Duration(std::clamp<int64_t>(lived, 0, down));
   note_standstill(host_now());
   // A library that finds a response and its own overdue timeout together may read the one and report the
   // other. So a service first sees to its timers, until it sleeps.
