@@ -101,10 +101,61 @@ void scattered_after_fork(uint64_t mib) {
   if (status_of(child) != 0) std::puts("the child has failed");
 }
 
-const Scenarios kScenarios{{"refused-heap", refused_heap},
-                           {"grown-before-kernel", grown_before_kernel},
-                           {"grown-table", grown_table},
-                           {"read-after-fork", read_after_fork},
-                           {"scattered-after-fork", scattered_after_fork}};
+enum class Change : uint8_t { discard, replace, unmap, protect };
+
+// The parent changes every other page of more than the page table has regions, in the way that `way` numbers.
+// Each process must still have its own bytes. Only a call that leaves many mappings may be refused.
+void combed_after_fork(uint64_t way) {
+  constexpr size_t kPage = 4096;
+  const auto change = static_cast<Change>(way % 4);
+  const size_t pages = way < 4 ? 11'000 : 30'000;
+  const auto is_marked = [](size_t page) { return page % 256 < 2; };  // The others take no memory.
+  const auto mark = [&](size_t page) { return is_marked(page) ? 'b' : 0; };
+  char* table = map(pages * kPage, MAP_NORESERVE);
+  for (size_t page = 0; page < pages; ++page) {
+    if (is_marked(page)) table[page * kPage] = 'b';
+  }
+  const Gate changed;
+  const Gate read;
+  const pid_t child = start_child([&] {
+    changed.pass();
+    for (size_t page = 0; page < pages; ++page) {
+      if (is_marked(page) && table[page * kPage] != 'b') std::puts("the child has lost a byte");
+    }
+    read.open();
+    changed.pass();
+  });
+  size_t done = 0;
+  for (; done < pages; done += 2) {
+    char* at = table + done * kPage;
+    const int error = change == Change::discard ? error_of(madvise(at, kPage, MADV_DONTNEED))
+                      : change == Change::unmap ? error_of(munmap(at, kPage))
+                      : change == Change::protect
+                          ? error_of(mprotect(at, kPage, PROT_READ))
+                          : error_of(mmap(at, kPage, PROT_READ | PROT_WRITE,
+                                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+    if (error == 0) continue;
+    std::puts(error == ENOMEM ? "refused" : "failed");
+    break;
+  }
+  const auto check_own = [&] {
+    for (size_t page = 0; page < pages; ++page) {
+      const bool is_gone = page % 2 == 0 && page < done && change != Change::protect;
+      if (!is_marked(page) || (is_gone && change == Change::unmap)) continue;
+      if (table[page * kPage] != (is_gone ? 0 : mark(page))) std::puts("a byte is wrong");
+    }
+  };
+  changed.open();
+  read.pass();
+  check_own();
+  changed.open();
+  if (status_of(child) != 0) std::puts("the child has failed");
+  check_own();
+}
+
+const Scenarios kScenarios{
+    {"combed-after-fork", combed_after_fork},     {"refused-heap", refused_heap},
+    {"grown-before-kernel", grown_before_kernel}, {"grown-table", grown_table},
+    {"read-after-fork", read_after_fork},         {"scattered-after-fork", scattered_after_fork}};
 
 }  // namespace

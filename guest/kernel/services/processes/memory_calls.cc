@@ -65,12 +65,35 @@ int64_t replace_record(PageRun run, uint32_t kind) {
   return 0;
 }
 
+int64_t discard_live(PageRun run) {
+  return forward(SYS_madvise, address_of(run.first), run.bytes(), MADV_DONTNEED);
+}
+
+// For pages that another process maps too. Those that only this one holds are zeroed where they are, which
+// takes no region.
+int64_t replace_contested(PageRun run, uint32_t kind) {
+  ProcessMemory& memory = current_memory();
+  memory.prepare_to_let_go(run);
+  if (kind == kUnmapped) return replace_record(run, kind);
+  if ((kind & kFromFile) != 0) return replace_record(run, kind | kAbsent);
+  int64_t result = 0;
+  for_each_region(run, std::bind_front(&ProcessMemory::sole_hold_at, &memory), [&](Region sole) {
+    const bool in_place = sole.kind != kUnmapped;
+    replace_record(sole.pages, in_place ? kind : kind | kAbsent);
+    if (in_place) result = std::min(result, discard_live(sole.pages));
+  });
+  return result;
+}
+
+bool splits_too_much(PageRun run) { return is_contested(run) && !current_memory().may_split_at(run); }
+
 int64_t sys_munmap(uint64_t address, size_t size) {
+  if (splits_too_much(run_of(address, size))) return -ENOMEM;
   const auto live = [](uint64_t start, size_t bytes) {
     current_memory().prepare_to_forget(run_of(start, bytes));
     return note_replaced(run_of(start, bytes), unmap_live(start, bytes));
   };
-  return in_parts(address, size, live, [](Region own) { return replace_record(own.pages, kUnmapped); });
+  return in_parts(address, size, live, [](Region own) { return replace_contested(own.pages, kUnmapped); });
 }
 
 int64_t map_uncontested(uint64_t address, size_t size, int protection, int flags, DiskFile* file,
@@ -120,11 +143,12 @@ int64_t map_contested(uint64_t address, size_t size, uint32_t kind, int flags) {
   if ((flags & MAP_FIXED_NOREPLACE) != 0 && kinds_in(run, own_at) != kUnmapped) return -EEXIST;
   if ((flags & MAP_TYPE) != MAP_PRIVATE || (kinds_in(run, others_at) & kShared) != 0)
     return refuse("a fixed mapping at another process's addresses, where either is shared", ENOMEM);
+  if (splits_too_much(run)) return -ENOMEM;
   if (const int64_t error = map_gaps(run, kind, flags)) return error;
   flags = (flags & ~MAP_FIXED_NOREPLACE) | MAP_FIXED;
   const int64_t result = in_parts(
       address, size, [&](uint64_t start, size_t bytes) { return map_unfilled(start, bytes, kind, flags); },
-      [&](Region own) { return replace_record(own.pages, kind | kAbsent); });
+      [&](Region own) { return replace_contested(own.pages, kind); });
   return result < 0 ? result : static_cast<int64_t>(address);
 }
 
@@ -148,6 +172,7 @@ std::optional<uint64_t> join_shared_file(const DiskFile& file, uint64_t offset, 
 }
 
 int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
+  if (splits_too_much(run_of(address, size))) return -ENOMEM;
   const auto live = [&](uint64_t start, size_t bytes) {
     const int64_t result = protect_live(start, bytes, protection);
     current_memory().note_live(run_of(start, bytes));
@@ -165,22 +190,19 @@ int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
 }
 
 int64_t discard(Region own) {
-  const auto live = [](PageRun run) {
-    return forward(SYS_madvise, address_of(run.first), run.bytes(), MADV_DONTNEED);
-  };
   // The runner refuses a copy of a file that may have been written, but does not know which are shared.
   if ((own.kind & kFromFile) != 0) {
     uint32_t shared = 0;
     for_each_shared_file(own.pages, [&](PageRun part) { shared += part.count(); });
-    return shared == own.pages.count() ? 0 : live(own.pages);
+    return shared == own.pages.count() ? 0 : discard_live(own.pages);
   }
   return in_parts(
       address_of(own.pages.first), own.pages.bytes(),
       [&](uint64_t start, size_t bytes) {
         current_memory().forget(run_of(start, bytes));
-        return live(run_of(start, bytes));
+        return discard_live(run_of(start, bytes));
       },
-      [](Region part) { return replace_record(part.pages, part.kind | kAbsent); });
+      [](Region part) { return replace_contested(part.pages, part.kind & ~kAbsent); });
 }
 
 int64_t sys_madvise(uint64_t address, size_t size, int advice) {

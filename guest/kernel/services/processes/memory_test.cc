@@ -27,6 +27,16 @@ TEST_P(ProcessMemory, ScatteredWritesDoNotFillThePageTable) {
   EXPECT_EQ(run_in_vm("scattered-after-fork", 280, GiB).console, "done\n");
 }
 
+TEST_P(ProcessMemory, NorDoesFreeingEveryOtherPage) {
+  for (const int way : {0, 1, 2, 4, 5})
+    EXPECT_EQ(run_in_vm("combed-after-fork", way).console, "done\n") << way;
+}
+
+TEST_P(ProcessMemory, AMappingTooManyIsRefusedAfterAFork) {
+  for (const int way : {3, 6})
+    EXPECT_EQ(run_in_vm("combed-after-fork", way).console, "refused\ndone\n") << way;
+}
+
 TEST_P(ProcessMemory, ANewMappingShowsWhatWasStoredThroughAnother) {
   EXPECT_EQ(expect_as_on_linux("renewed-view"), 0);
 }

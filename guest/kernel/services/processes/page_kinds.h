@@ -10,7 +10,8 @@ namespace keel::kernel {
 class PageKinds {
  public:
   bool empty() const { return starts_.empty(); }
-  size_t regions() const { return starts_.size(); }
+  size_t regions() const { return starts_.size(); }  // With the gaps between them.
+  size_t mapped_regions() const { return starts_.size() - gaps_; }
 
   // The longest run of one kind around the page.
   vm::Region at(uint32_t page) const {
@@ -23,12 +24,21 @@ class PageKinds {
   void set(vm::PageRun run, uint32_t kind) {
     if (run.empty()) return;
     const uint32_t after = at(run.end).kind;
-    starts_.erase(starts_.lower_bound(run.first), starts_.upper_bound(run.end));
-    if (at(run.first).kind != kind) starts_[run.first] = kind;
-    if (after != kind) starts_[run.end] = after;
+    for (auto start = starts_.lower_bound(run.first); start != starts_.end() && start->first <= run.end;) {
+      gaps_ -= start->second == vm::kUnmapped ? 1 : 0;
+      start = starts_.erase(start);
+    }
+    if (at(run.first).kind != kind) add(run.first, kind);
+    if (after != kind) add(run.end, after);
   }
 
  private:
+  void add(uint32_t start, uint32_t kind) {
+    starts_[start] = kind;
+    gaps_ += kind == vm::kUnmapped ? 1 : 0;
+  }
+
+  size_t gaps_ = 0;
   std::map<uint32_t, uint32_t> starts_;  // Each kind lasts until the next. Before the first, none is mapped.
 };
 

@@ -50,6 +50,11 @@ PageRun aligned_run(uint32_t page, uint32_t count) {
   return {page / count * count, (page / count + 1) * count};
 }
 
+size_t room_for_regions() {
+  static const size_t kRoom = vm::most_regions(vm::page_of(keel_memory_size()));
+  return kRoom;
+}
+
 bool is_held(uint32_t kind) { return (kind & (kMapped | kAbsent)) == kMapped; }
 
 template <class Use>
@@ -122,6 +127,7 @@ std::shared_ptr<Memory> ProcessMemory::fork() {
     child->saved_ = saved_;
     child->add(sources_);
     pages_split_ = 0;
+    regions_at_fork_ = child->regions_at_fork_ = kinds_.value().mapped_regions();
     show({0, vm::kEndOfPages});
     child->disturbed_ = {};
   });
@@ -157,6 +163,15 @@ Region ProcessMemory::shown_at(uint32_t page) const {
   return shown;
 }
 
+// Another memory's pages in this one's small gaps would each take a region of the page table.
+bool ProcessMemory::may_show_over(PageRun gap) const {
+  if (const uint32_t least = least_taken(); least == 1 || gap.count() > least) return false;
+  bool is_mapped = true;
+  for_each_region(gap, std::bind_front(&ProcessMemory::others_at, this),
+                  [&](Region others) { is_mapped &= others.kind != vm::kUnmapped; });
+  return is_mapped;
+}
+
 // Each call to the runner costs a system call on the host, so neighbours go together.
 void ProcessMemory::show(PageRun run) {
   Region joined;
@@ -166,7 +181,7 @@ void ProcessMemory::show(PageRun run) {
     if (result > 0) disturb_others(joined.pages);
   };
   for_each_region(run, std::bind_front(&ProcessMemory::shown_at, this), [&](Region region) {
-    if (region.kind != joined.kind) {
+    if (region.kind != joined.kind && (region.kind != vm::kUnmapped || !may_show_over(region.pages))) {
       send();
       joined = region;
     }
@@ -288,14 +303,52 @@ bool ProcessMemory::bring_in(uint64_t address, size_t size, int access) {
 // aligned runs, which double so fast that all of the memory is taken before the table is full.
 uint32_t ProcessMemory::least_taken() const {
   constexpr size_t kMostDoublings = 16;
-  static const size_t kRoom = vm::most_regions(vm::page_of(keel_memory_size()));
   if (!kinds_) return 1;
   size_t others = 0;
   for (const ProcessMemory& other : memories) {
     if (&other != this) others = std::max(others, other.kinds_.value().regions());
   }
-  const size_t excess = std::max(kinds_->regions() + others, kRoom / 4) - kRoom / 4;
-  return 1U << std::min(excess * 2 * kMostDoublings / kRoom, kMostDoublings);
+  const size_t room = room_for_regions();
+  const size_t excess = std::max(kinds_->regions() + others, room / 4) - room / 4;
+  return 1U << std::min(excess * 2 * kMostDoublings / room, kMostDoublings);
+}
+
+// The last eighth of the table is for frames, the kernel, and the runs that are still to be taken.
+bool ProcessMemory::may_split_at(PageRun run) const {
+  if (region_at(run.first).pages.first == run.first && region_at(run.end).pages.first == run.end) return true;
+  size_t added = 0;
+  for (const ProcessMemory& other : memories) {
+    const size_t regions = other.kinds_.value().mapped_regions();
+    if (&other != this) added = std::max(added, regions - std::min(regions, other.regions_at_fork_));
+  }
+  return kinds_.value().mapped_regions() + added < room_for_regions() / 8 * 7;
+}
+
+// As for a write, the aligned run around each end is taken from the others whole.
+void ProcessMemory::prepare_to_let_go(PageRun run) {
+  const uint32_t least = least_taken();
+  for (const uint32_t end : {run.first, run.end}) {
+    const Region own = region_at(end);
+    if (end % least == 0 || own.pages.first == end || !is_held(own.kind) || (own.kind & vm::kShared) != 0)
+      continue;
+    for_each_region(aligned_run(end, least).within(own.pages),
+                    std::bind_front(&ProcessMemory::sole_hold_at, this), [this](Region sole) {
+                      if (sole.kind == vm::kUnmapped) change_memories([&] { take(sole.pages); });
+                    });
+  }
+}
+
+Region ProcessMemory::sole_hold_at(uint32_t page) const {
+  const Region own = region_at(page);
+  if (!is_held(own.kind)) return {own.pages};
+  PageRun pages = own.pages;
+  for (const ProcessMemory& other : memories) {
+    if (&other == this) continue;
+    const Region region = other.region_at(page);
+    pages = pages.within(region.pages);
+    if (is_held(region.kind)) return {pages};
+  }
+  return {pages, kMapped};
 }
 
 // A page with a saved copy is one that processes take from each other, so it comes alone, and never unasked.

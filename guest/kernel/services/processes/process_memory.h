@@ -47,6 +47,14 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   // The kinds that all other memories have at a page, joined.
   vm::Region others_at(uint32_t page) const;
 
+  // The page table must have room for what each memory shows, since a switch cannot fail. So a change to
+  // pages that another memory maps must be refused if this is false, as Linux refuses a mapping too many.
+  bool may_split_at(vm::PageRun run) const;
+  // Before this memory stops holding the run, which leaves a region in the view of each that holds it too.
+  void prepare_to_let_go(vm::PageRun run);
+  // Gives kMapped if this memory holds the page and no other does, and else kUnmapped.
+  vm::Region sole_hold_at(uint32_t page) const;
+
   // For pages that no other memory maps, after the runner has changed them.
   void note_live(vm::PageRun run);
   // For pages that the runner has mapped. It leaves the live bytes as they are.
@@ -69,6 +77,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   void keep_record();
   bool holds(uint32_t page) const;
   vm::Region shown_at(uint32_t page) const;
+  bool may_show_over(vm::PageRun gap) const;
   void show(vm::PageRun run);
   void disturb_others(vm::PageRun run) const;
   uint32_t least_taken() const;
@@ -83,6 +92,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   std::map<uint32_t, PagePointer> saved_;
   Sources sources_;
   size_t pages_split_ = 0;  // Since the last fork.
+  size_t regions_at_fork_ = 0;
 };
 
 inline ProcessMemory& current_memory() { return static_cast<ProcessMemory&>(*current_process().memory); }
