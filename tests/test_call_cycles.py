@@ -157,28 +157,39 @@ def test_a_lock_holders_call_passes_many_whose_calls_back_wait_for_that_lock(c, 
             each.result()
 
 
-@pytest.mark.parametrize("mib, full", [(1, 5), (130, 4)], ids=["small", "half-the-memory"])
-def test_a_call_gets_in_though_requests_wait_for_locks_in_both_vms(c, courier, mib, full):  # noqa: F811
-    """The first VM's lock holder waits for the second's lock, whose holder calls once all places are lent."""
-    ring, sent = Ring(c, courier, 2, "--concurrency", 1, "--memory", 256), []
+def statuses_with_locks_in_both_vms(c, courier, mib, concurrency, full):  # noqa: F811
+    """The first VM's lock holder waits for the second's lock, whose holder calls after six that wait too."""
+    ring, sent = Ring(c, courier, 2, "--concurrency", concurrency, "--memory", 256), []
     first, second = ring.vms
     c.keel("vm", "set", second, concurrency=64)
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor(16) as pool:
         try:
             for requests, where, taken in (([(1, 1, b"", "?lock&gate")], second, 1),
                                            ([(0, 1, b"", f"?lock&pass&mib={mib}")], second, 2),
                                            ([(1, 0, b"", "?lock")], second, 3),  # It hides who calls.
                                            ([(1, 1, b"", "?pass")] * 6, first, full)):
-                sent.append(pool.submit(ring.send_together, requests))
+                sent += [pool.submit(ring.ask, *request) for request in requests]
                 c.wait_for_vm(where, lambda vm: vm["open_requests"] - vm["queued_requests"] >= taken)
                 time.sleep(0.5)  # Requests that are taken within one tick have no order.
             ring.send(1, 0, b"", "?open")
             wait_for(lambda: all(each.done() for each in sent), "the answers", 60)
-            for each in sent:
-                each.result()
+            answers = [each.result() for each in sent]
+            assert all(one.body == b"0 delivered" or b"--concurrency" in one.body for one in answers)
+            assert [c.vm(vm)["calls_in_doubt"] for vm in ring.vms] == [0, 0]
+            return {one.status for one in answers}
         finally:
             for vm in ring.vms:
                 c.keel("vm", "delete", vm, accept_loss=True)
+
+
+@pytest.mark.parametrize("mib", [1, 130], ids=["small", "half-the-memory"])
+def test_a_call_gets_in_though_requests_wait_for_locks_in_both_vms(c, courier, mib):  # noqa: F811
+    assert statuses_with_locks_in_both_vms(c, courier, mib, concurrency=4, full=7) == {200}
+
+
+@pytest.mark.parametrize("mib", [1, 130], ids=["small", "half-the-memory"])
+def test_one_is_refused_if_those_have_all_the_places(c, courier, mib):  # noqa: F811
+    assert statuses_with_locks_in_both_vms(c, courier, mib, concurrency=1, full=4) == {200, 503}
 
 
 def test_a_call_back_passes_more_small_calls_than_may_be_open(c, clerk):  # noqa: F811

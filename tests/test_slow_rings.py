@@ -1,4 +1,4 @@
-"""A slow request neither stops a ring of calls nor gets one of its calls refused."""
+"""A slow request neither stops a ring of calls nor ends one of its services."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from test_call_cycles import Ring
+from test_call_cycles import Ring, courier  # noqa: F401
 from test_http_outlets import c  # noqa: F401
 from test_languages import GO, SOURCES, output
 from test_open_services import reply_to
@@ -46,3 +46,18 @@ def test_a_slow_handler_causes_no_refusal(c, ringer):  # noqa: F811
     question = f"/{store}/{front}/slow?n={int(time.time()) + 25}"
     reply = reply_to(c, front, "batch/1", timeout=70, path="/batch?" + urlencode({"n": 40, "path": question}))
     assert reply and parsed(reply.body).body == b"map[200:40]"
+
+
+def test_handlers_that_sleep_before_they_take_memory_do_not_end_a_service(c, courier):  # noqa: F811
+    """Each takes 11 MiB. The store has memory for five, as it should, and awaits a call of its own."""
+    ring = Ring(c, courier, 2, "--memory", 72, "--concurrency", 2)
+    store, front = ring.vms
+    c.keel("vm", "set", front, concurrency=64)
+    query = f"?doze={int(time.time()) + 25}"
+    with ThreadPoolExecutor(16) as pool:
+        own = pool.submit(ring.ask, 0, 1, b"", query)
+        c.wait_for_vm(store, lambda vm: vm["open_calls"] == 1)
+        answers = list(pool.map(lambda _: ring.ask(1, 1, b"", query), range(12)))
+    assert c.vm(store)["state"] == "running" and own.result().status == 200
+    assert {answer.status for answer in answers} == {200, 503}
+    assert all(b"has no memory for it" in answer.body for answer in answers if answer.status == 503)

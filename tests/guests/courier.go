@@ -2,6 +2,7 @@
 // at once. With ?lock, the request first takes the service's one lock. With ?pass, so does the next in the chain.
 // With ?pause, each in the chain first waits for two seconds. With ?mib=N, each holds so much memory.
 // With ?last, only the last takes the lock. With ?gate, none calls until a request with ?open has come.
+// With ?doze=T, the last sleeps until the Unix time T, and only then takes 11 MiB, for a second.
 package main
 
 import (
@@ -27,6 +28,14 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func hold(mib int) []byte {
+	sheet := must(syscall.Mmap(-1, 0, mib<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
+	for i := 0; i < len(sheet); i += 4096 {
+		sheet[i] = 1
+	}
+	return sheet
+}
+
 func carry(w http.ResponseWriter, r *http.Request) {
 	body := make([]byte, r.ContentLength)
 	must(io.ReadFull(r.Body, body))
@@ -34,12 +43,12 @@ func carry(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(2 * time.Second)
 	}
 	if r.URL.Query().Has("mib") {
-		size := must(strconv.Atoi(r.URL.Query().Get("mib"))) << 20
-		sheet := must(syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
-		defer syscall.Munmap(sheet)
-		for i := 0; i < size; i += 4096 {
-			sheet[i] = 1
-		}
+		defer syscall.Munmap(hold(must(strconv.Atoi(r.URL.Query().Get("mib")))))
+	}
+	if r.URL.Query().Has("doze") && r.URL.Path == "/" {
+		time.Sleep(time.Until(time.Unix(int64(must(strconv.Atoi(r.URL.Query().Get("doze")))), 0)))
+		defer syscall.Munmap(hold(11))
+		time.Sleep(time.Second)
 	}
 	if r.URL.Query().Has("lock") || r.URL.Query().Has("last") && r.URL.Path == "/" {
 		books.Lock()

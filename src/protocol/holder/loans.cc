@@ -14,6 +14,8 @@ using kernel_notes::Order;
 
 constexpr Duration kPauseForEachItem = 20us;  // Between surveys, which thus take little of the thread.
 constexpr size_t kSpareLoansAtOnce = 32;
+// For a ring whose calls cannot all be paired. Such a one is far more often slow than stuck.
+constexpr Duration kLongestStandstill = 60s;
 
 std::string vm_of(std::string_view owner) {
   return std::string(senders::is_vm(owner) ? owner.substr(senders::kVm.size()) : "");
@@ -85,6 +87,7 @@ void Loans::note_held(const GuestCall& write) {
 void Loans::note_reply(uint64_t ticket) {
   borrowers_.erase(ticket);
   resumed_.erase(ticket);
+  waiting_borrowers_.erase(ticket);
   moved_at_ = knotted_since_ = context_.now();
 }
 
@@ -145,14 +148,16 @@ Loans::Survey Loans::survey(const Waits& own) const {
   for (const Inbox::TakenRequest& request : inbox_.taken_requests()) {
     if (const std::optional<uint64_t> number = *call++) {
       if (!is_borrower(request)) {
-        ++survey.lenders;
-      } else if (!resumed_.contains(request.ticket)) {
-        survey.unresumed[*number] = request.ticket;
+        ++survey.occupancy.lenders;
+      } else {
+        survey.waiting_borrowers[*number] = request.ticket;
       }
     } else if (const auto borrower = borrowers_.find(request.ticket); borrower != borrowers_.end()) {
       survey.working_borrowers.add(borrower->second);
     }
   }
+  survey.occupancy.at_work = survey.graph.at_work();
+  survey.occupancy.borrowers_wait = !survey.waiting_borrowers.empty();
   return survey;
 }
 
@@ -163,13 +168,24 @@ bool Loans::resume(const Survey& survey, const Places& places) {
   if (resumed_.empty() || places.free_bytes > free_before_resumed_) free_before_resumed_ = places.free_bytes;
   uint64_t room = places.may_resume(survey.graph.at_work(), resumed_.size(),
                                     free_before_resumed_ - places.free_bytes, context_.now() - resumed_at_);
+  // The place that is kept is then for those that have resumed before, and have called again.
+  Occupancy occupancy = survey.occupancy;
+  const bool resumed_wait =
+      std::ranges::any_of(survey.waiting_borrowers | std::views::values,
+                          [this](uint64_t ticket) { return resumed_.contains(ticket); });
   bool any = false;
   for (const uint64_t number : withheld | std::views::reverse) {
-    if (const auto borrower = survey.unresumed.find(number); borrower != survey.unresumed.end()) {
-      if (room == 0) continue;
-      --room;
-      resumed_.insert(borrower->second);
-      resumed_at_ = context_.now();
+    if (const auto borrower = survey.waiting_borrowers.find(number);
+        borrower != survey.waiting_borrowers.end()) {
+      const bool is_first = !resumed_.contains(borrower->second);
+      occupancy.borrowers_wait = is_first && resumed_wait;
+      if (places.spare(occupancy) == 0 || (is_first && room == 0)) continue;
+      ++occupancy.at_work;
+      if (is_first) {
+        --room;
+        resumed_.insert(borrower->second);
+        resumed_at_ = context_.now();
+      }
     }
     calls_.give_answer(number);
     any = true;
@@ -204,21 +220,24 @@ void Loans::lend_place(const Survey& survey, const Places& places) {
     if (need >= Need::call_back && depth > 0) calls_back.insert(rank);
   }
   for (const Rank& rank : calls_back) calls_back_.push_back(std::get<3>(rank));
-  waiting_ = taken() - survey.graph.at_work();
+  lenders_ = survey.occupancy.lenders;
+  const auto waiting = std::views::values(survey.waiting_borrowers);
+  waiting_borrowers_ = {waiting.begin(), waiting.end()};
   std::map<Rank, const GuestRequest*, std::greater<>> ranked;
   for (const auto& [owner, choice] : best) ranked.insert(choice);
   for (const auto& [rank, call] : ranked) {
     const Demand demand = inbox_.demand_with(*call);
     const Duration standstill = std::min(now - moved_at_, demand.waited);
-    if (places.lend(demand, {std::get<Need>(rank), survey.lenders, survey.graph.at_work(), standstill}))
-      return give(*call);
+    if (places.lend(demand, {std::get<Need>(rank), survey.occupancy, standstill})) return give(*call);
   }
 
-  if (ranked.empty() || std::get<Need>(ranked.begin()->first) != Need::knot) knotted_since_ = now;
+  if (ranked.empty() ||
+      (std::get<Need>(ranked.begin()->first) != Need::knot && places.spare(survey.occupancy) > 0))
+    knotted_since_ = now;
   // Meanwhile another VM of the ring may find the memory.
   if (now - knotted_since_ < kLongStandstill) return;
+  if (now - knotted_since_ < kLongestStandstill && is_knot_a_guess(self_, waits(), cycles_.others())) return;
   knotted_since_ = now;
-  if (is_knot_a_guess(self_, waits(), cycles_.others())) return;
   const uint64_t ticket = ranked.begin()->second->ticket;
   inbox_.turn_away(ticket, std::string(kNoMemoryInRing));
   hooks_.turned_away(ticket);
@@ -229,7 +248,8 @@ void Loans::lend_to_known_call_back() {
   const std::vector<const GuestRequest*> queued = inbox_.waiting_requests(senders::kVm);
   const auto call = std::ranges::find(queued, calls_back_.back(), &GuestRequest::ticket);
   calls_back_.pop_back();
-  const Plea plea{.need = Need::call_back, .at_work = taken() - std::min(taken(), waiting_)};
+  const uint64_t at_work = taken() - std::min(taken(), lenders_ + waiting_borrowers_.size());
+  const Plea plea{Need::call_back, {lenders_, at_work, !waiting_borrowers_.empty()}};
   if (call != queued.end() && hooks_.places().lend(inbox_.demand_with(**call), plea)) give(**call);
 }
 

@@ -5,7 +5,8 @@
 // - A call in the inbox gets a place beyond the concurrency, by the rules of program/places.h.
 // - A borrower that calls in its turn gives that place up. It gets its answer once there is a place again.
 // - A write that the kernel holds gets room beyond its outlet's share (ports/kernel_notes.h).
-// If nothing is left to lend and nothing in the ring is at work, one call that has not run gets `not-sent`.
+// One call that has not run gets `not-sent` if the service stands still with no place left to lend, or with
+// no memory or room while nothing in the ring is at work.
 //
 // None of this is stored. A new holder works it out again.
 #pragma once
@@ -50,8 +51,8 @@ class Loans {
   // The VM's requests at one moment.
   struct Survey {
     WaitGraph graph;
-    uint64_t lenders = 0;
-    std::map<uint64_t, uint64_t> unresumed;  // Borrowers' tickets, by the numbers of their calls.
+    Occupancy occupancy;
+    std::map<uint64_t, uint64_t> waiting_borrowers;  // Their tickets, by the numbers of their calls.
     CommonWords working_borrowers;
   };
 
@@ -83,13 +84,14 @@ class Loans {
   Time survey_due_ = kLongAgo;
   // From the latest survey, since those of busy VMs are far apart.
   std::vector<uint64_t> calls_back_;  // Their tickets, the best last.
-  uint64_t waiting_ = 0;              // Requests that were not at work.
+  uint64_t lenders_ = 0;
+  std::set<uint64_t> waiting_borrowers_;  // Their tickets.
   // Each of these is put forward for as long as nothing waits.
   Time moved_at_ = context_.now();  // A request last ended, or got a loan.
   Time resumed_at_ = moved_at_;
   Time room_lent_at_ = moved_at_;
   Time held_since_ = moved_at_;
-  Time knotted_since_ = moved_at_;  // With no memory for a loan.
+  Time knotted_since_ = moved_at_;  // With no place or memory for a loan.
 };
 
 }  // namespace keel

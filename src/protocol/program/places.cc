@@ -23,14 +23,6 @@ constexpr uint64_t kFewestLoans = 3;
 constexpr uint64_t kGuardedMemory = 8 * MiB;
 constexpr Duration kGuardedWait = 30s;
 
-// Locks can hide which call a ring waits for, so in the end each that fits must get in. Slow handlers look
-// the same, and may yet take their memory. So each further loan of this kind takes a longer standstill.
-bool is_last_resort(const Places& places, const Demand& demand, const Plea& plea) {
-  const uint64_t beyond = demand.all.requests - std::min(demand.all.requests, places.with_loans() + 1);
-  return plea.need != Need::none &&
-         plea.standstill >= kLongStandstill + static_cast<int64_t>(beyond) * kStandstill;
-}
-
 }  // namespace
 
 uint32_t declared_concurrency(const DeviceState& state) {
@@ -108,24 +100,28 @@ bool Places::lets_overtake(const Demand& demand, uint64_t at_work) const {
 
 uint64_t Places::with_loans() const { return count() + std::max(count(), kFewestLoans); }
 
+// A borrower that waits may hold the lock that all at work are waiting for, so one place is kept for its
+// answer.
+uint64_t Places::spare(const Occupancy& occupancy) const {
+  const auto [lenders, at_work, borrowers_wait] = occupancy;
+  const uint64_t left = with_loans() - std::min(with_loans(), lenders + at_work + (borrowers_wait ? 1 : 0));
+  return at_work == 0 ? std::max<uint64_t>(left, 1) : left;
+}
+
 // Loans go one at a time, so that the free memory shows what the last one took.
 bool Places::lend(const Demand& demand, const Plea& plea) const {
-  if (untaken > 0) return false;
-  if (is_last_resort(*this, demand, plea) && has_memory_to_lend(demand, Need::knot)) return true;
+  if (untaken > 0 || plea.need == Need::none || spare(plea.occupancy) == 0) return false;
+  // Locks can hide that a ring needs this call, so in the end it gets in with less memory to spare.
+  if (plea.standstill >= kLongStandstill && has_memory_to_lend(demand, Need::knot)) return true;
   return earns_loan(demand, plea) && has_memory_to_lend(demand, plea.need);
 }
 
 bool Places::earns_loan(const Demand& demand, const Plea& plea) const {
-  const auto [need, lenders, at_work, standstill] = plea;
-  if (need == Need::none || need == Need::knot) return need == Need::knot;
-  if (at_work >= with_loans()) {
-    // They may all be waiting for a lock, whose holder waits for this call.
-    const bool is_covered = (at_work + 1 - with_loans()) * share() <= free_bytes;
-    return need >= Need::suspected && standstill >= (is_covered ? kStandstill : kLongStandstill);
-  }
-  if (need == Need::call_back || standstill >= kStandstill) return true;
-  if (at_work > 0 && !has_memory(demand)) return false;
-  return held(demand) <= (need == Need::suspected ? with_loans() : std::min(count() + lenders, with_loans()));
+  const auto [need, occupancy, standstill] = plea;
+  if (need >= Need::call_back || standstill >= kStandstill) return true;
+  if (occupancy.at_work > 0 && !has_memory(demand)) return false;
+  return held(demand) <=
+         (need == Need::suspected ? with_loans() : std::min(count() + occupancy.lenders, with_loans()));
 }
 
 bool Places::has_memory_to_lend(const Demand& demand, Need need) const {

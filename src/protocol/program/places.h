@@ -23,11 +23,18 @@ device::Extension guard_event(bool guarded);
 inline constexpr Duration kStandstill = 1s;
 inline constexpr Duration kLongStandstill = 5s;
 
-// Why another VM's call should get in beyond the concurrency (holder/loans.h).
+// A service's open requests, by what they wait for (holder/loans.h).
+struct Occupancy {
+  uint64_t lenders =
+      0;  // They have places of their own, and wait for calls to VMs. Their answers never wait.
+  uint64_t at_work = 0;         // They wait for no such call.
+  bool borrowers_wait = false;  // For such calls. They need places again for their answers.
+};
+
+// Why another VM's call should get in beyond the concurrency.
 struct Plea {
   Need need = Need::none;
-  uint64_t lenders = 0;  // Requests that have places of their own, and wait for calls to VMs.
-  uint64_t at_work = 0;  // Requests that wait for no such call.
+  Occupancy occupancy;
   Duration standstill{};
 };
 
@@ -51,10 +58,14 @@ struct Places {
   bool lets_overtake(const Demand& demand, uint64_t at_work) const;
 
   uint64_t with_loans() const;  // The manual asks for memory for so many requests.
+  // How many more may be at work. No loan or answer goes beyond this, since a request that waits for a lock
+  // looks like one that has yet to take its memory.
+  uint64_t spare(const Occupancy& occupancy) const;
   bool lend(const Demand& demand, const Plea& plea) const;
   // Then borrowers' answers wait, since all the requests could not be at work together.
   bool is_crowded(uint64_t open) const { return open > with_loans(); }
-  // How many may have theirs now. Of those that have, `resumed` are open, and have taken `bytes` since.
+  // How many the memory lets have theirs. Of those that have, `resumed` are open, and have taken `bytes`
+  // since.
   uint64_t may_resume(uint64_t at_work, uint64_t resumed, uint64_t bytes, Duration standstill) const;
 
  private:
