@@ -109,6 +109,18 @@ def test_a_vm_lends_no_place_to_one_that_its_calls_do_not_lead_to(c, courier):  
         sent.result()
 
 
+def test_an_operator_can_abandon_the_calls_of_one_vm(c, courier):  # noqa: F811
+    ring = Ring(c, courier, 2)
+    caller, callee = ring.vms
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(ring.ask, 0, 1, b"", f"?doze={int(time.time()) + 3600}")
+        c.wait_for_vm(callee, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (1, 0))
+        c.keel("vm", "abandon", callee, owner="vm:another")
+        assert c.vm(callee)["open_requests"] == 1
+        c.keel("vm", "abandon", callee, owner=f"vm:{caller}")
+        assert answer.result(30).status >= 500 and c.vm(callee)["open_requests"] == 0
+
+
 def test_a_call_back_passes_calls_that_fill_its_outlet(c, courier):  # noqa: F811
     ring = Ring(c, courier, 2, "--memory", 512)
     with ThreadPoolExecutor() as pool:

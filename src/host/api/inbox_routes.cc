@@ -9,6 +9,7 @@
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/senders.h"
 
 namespace keel::host {
 namespace {
@@ -230,7 +231,9 @@ void list_requests(const Services& services, const Exchange& original) {
 
 Result<RequestFilter> read_filter(const Exchange& exchange) {
   RequestFilter filter{.client = exchange.parameter("client")};
-  if (const auto text = exchange.parameter("owner")) {
+  if (const auto text = exchange.parameter("owner"); text && senders::is_vm(*text)) {
+    filter.owner = text;  // No certificate names a VM.
+  } else if (text) {
     const Result<Identity> owner = parse_holder(*text);
     if (!owner) return pass_on(owner);
     filter.owner = owner->holder();
