@@ -189,7 +189,8 @@ paths:
           in: query
           description: >-
             Only name, state, reason, primary, generation, protected, id, exit, program, labels, usage, old_kernel,
-            restarting, restart_failure, in_doubt, owed_swaps, held, open_requests, queued_requests, stuck_requests,
+            restarting, restart_failure, in_doubt, has_paid, ever_paid, undeclared_payer,
+            owed_swaps, held, open_requests, queued_requests, stuck_requests,
             concurrency, places and rollout_fence, with members' names as `replicas`, `suspects` and `out`
           schema: {type: boolean, default: false}
       responses:
@@ -230,6 +231,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/safe_to_end"
         - $ref: "#/components/parameters/own_grace_ms"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
@@ -306,6 +308,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/safe_to_end"
         - $ref: "#/components/parameters/own_grace_ms"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
@@ -327,6 +330,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/safe_to_end"
         - $ref: "#/components/parameters/own_grace_ms"
       responses: *recorded
   /v1/vms/{vm}/calls:
@@ -1306,6 +1310,7 @@ components:
     run: {name: run, in: query, description: The name of a job's run, schema: {$ref: "#/components/schemas/Name"}}
     own_grace_ms: {name: own_grace_ms, in: query, description: "The grace that this release gets from a later restart without `grace_ms`, or empty for the default", schema: {type: string}}
     reconciles: {name: reconciles, in: query, description: The program sees to earlier programs' swaps itself, schema: {type: boolean}}
+    safe_to_end: {name: safe_to_end, in: query, description: "When a program that has paid may be ended, or empty to withdraw that", schema: {enum: [between-requests, on-exit, ""]}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
     start_within_ms: {name: start_within_ms, in: query, description: A restart fails unless a program with a port listens by then, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
     up_after_ms: {name: up_after_ms, in: query, description: A program without a port counts as up after this long. 0 skips the rehearsal, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
@@ -1383,6 +1388,7 @@ components:
             run: {type: [string, "null"], description: A name that Keel made begins with _}
             not_run: {type: boolean, description: That run or an undeclared job's work had started before this release was loaded}
             reconciles: {type: boolean}
+            safe_to_end: {enum: [between-requests, on-exit, null]}
             own_grace_ms: {type: integer}
             root: {type: [string, "null"], description: The id of the root that it was last given}
         restart_failure: {type: [string, "null"], description: Why the latest restart failed}
@@ -1404,6 +1410,9 @@ components:
         drill: {type: boolean}
         unstarted: {type: [boolean, "null"], description: It is a drill or a copy that has never been started}
         backup: {$ref: "#/components/schemas/Backup"}
+        has_paid: {type: [boolean, "null"], description: Its program has made a payment that nobody has acknowledged}
+        ever_paid: {type: [boolean, "null"], description: Any of its programs has made a payment}
+        undeclared_payer: {type: [boolean, "null"], description: "It has paid, and nothing says when it is safe to end"}
         owed_swaps: {type: integer}
         held: {type: boolean, description: It is stopped until its owed swaps are acknowledged}
         restarting: {type: [string, "null"], description: "rehearsing, storing, finishing, stopping, staging, starting, failed or reverting"}
@@ -1615,6 +1624,7 @@ components:
           description: "`total`, `protected`, and the number in each state"
           additionalProperties: {type: integer}
         unexplained: {type: array, items: {$ref: "#/components/schemas/ReplicaSet"}}
+        undeclared_payers: {type: array, items: {type: string}, description: The names of such VMs}
         problems:
           type: array
           items:

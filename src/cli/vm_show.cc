@@ -135,6 +135,8 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
   }
   if (const Json kind = program.value("kind", Json()); !kind.is_null())
     rows.push_back({"kind", word(kind) + (kind == "job" ? "; its run is " + word(program.at("run")) : "")});
+  if (const Json when = program.value("safe_to_end", Json()); !when.is_null())
+    rows.push_back({"safe to end", word(when)});
   if (program.value("reconciles", false)) rows.push_back({"reconciles", "yes"});
   if (program.at("outgrown")) rows.push_back({"outgrown", "it has the old sizes until it is restarted"});
   if (const Json port = program.value("http", Json()); !port.is_null())
@@ -178,6 +180,12 @@ std::string vm_text(const Json& vm) {
                                          field("calls_in_doubt"))});
   if (const uint64_t owed = vm.value("owed_swaps", uint64_t{0}); owed > 0)
     rows.push_back({"owed", fmt::format("the outcomes of {} swaps; see `keel vm swaps`", owed)});
+  if (vm.value("undeclared_payer", Json()) == true) {
+    rows.push_back(
+        {"has paid", "yes, and nothing says when it is safe to end; see `keel vm set --safe-to-end`"});
+  } else if (const Json paid = vm.value("has_paid", Json()); !paid.is_null()) {
+    rows.push_back({"has paid", word(paid)});
+  }
   if (has_old_kernel(vm)) rows.push_back({"kernel", "from an earlier release, until it is restarted"});
   const auto program = program_rows(vm.at("program"));
   rows.insert(rows.begin() + 2, program.begin(), program.end());
