@@ -186,7 +186,7 @@ def statuses_with_locks_in_both_vms(c, courier, mib, concurrency, full):  # noqa
             ring.send(1, 0, b"", "?open")
             wait_for(lambda: all(each.done() for each in sent), "the answers", 60)
             answers = [each.result() for each in sent]
-            assert all(one.body == b"0 delivered" or b"--concurrency" in one.body for one in answers)
+            assert all(one.body == b"0 delivered" or b"no memory" in one.body for one in answers)
             assert [c.vm(vm)["calls_in_doubt"] for vm in ring.vms] == [0, 0]
             return {one.status for one in answers}
         finally:

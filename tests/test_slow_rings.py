@@ -60,4 +60,4 @@ def test_handlers_that_sleep_before_they_take_memory_do_not_end_a_service(c, cou
         answers = list(pool.map(lambda _: ring.ask(1, 1, b"", query), range(12)))
     assert c.vm(store)["state"] == "running" and own.result().status == 200
     assert {answer.status for answer in answers} == {200, 503}
-    assert all(b"has no memory for it" in answer.body for answer in answers if answer.status == 503)
+    assert all(b"no memory" in answer.body for answer in answers if answer.status == 503)
