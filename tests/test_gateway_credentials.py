@@ -55,8 +55,8 @@ def test_a_token_that_a_proxy_signs_anew_names_the_same_caller(web):
     expose(web, "--credential-header", "!X-User-Token")
     wait_for(lambda: statuses("X-User-Token", *tries) == [200, 200, 422, 422], "the setting to count")
     assert statuses("X-User-Token", "opaque", "another") == [200, 200]
-    entra = [token(subject, issued, ("uti", "aio", "rh"), tid=tenant)
-             for subject, issued, tenant in (("alice", 1, 1), ("alice", 2, 1), ("bob", 1, 1), ("alice", 1, 2))]
+    entra = [token(user, issued, ("uti", "aio", "rh"), tid=tenant)
+             for user, issued, tenant in (("alice", 1, 1), ("alice", 2, 1), ("bob", 1, 1), ("alice", 1, 2))]
     assert statuses("X-User-Token", *entra) == [200, 200, 422, 422]
 
 

@@ -98,8 +98,7 @@ def test_keels_own_not_run_frees_a_key(steady_cluster, start):
     assert web.runs() == {"late": 1}
 
 
-def test_a_refusal_says_that_a_key_has_not_run_only_if_its_vm_found_it_unused(steady_cluster, start, tmp_path):
-    web = start(steady_cluster)
+def test_a_refusal_says_that_a_key_has_not_run_only_if_its_vm_found_it_unused(web, tmp_path):
     c = web.cluster
 
     def refusals(body=None, **more):

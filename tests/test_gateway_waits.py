@@ -59,7 +59,7 @@ def test_a_strangers_posts_leave_room_for_others_keys(steady_cluster, start):  #
     assert web.ask(headers=key("payment", Authorization="Bearer alice")).status == 200
 
 
-def test_a_stranger_with_many_names_can_fill_the_room_but_repeats_nothing(steady_cluster, start):  # noqa: F811
+def test_a_stranger_with_many_names_fills_the_room_but_repeats_nothing(steady_cluster, start):  # noqa: F811
     """Its first request under each name looks like a new customer's, so the room must refuse or forget."""
     web = start(steady_cluster, "--key-room", 8)
 
