@@ -24,4 +24,4 @@ What remains is to forget a key early, which can repeat a payment, or to refuse.
 A reserve for callers that have been seen before goes to a stranger who uses each name twice.
 
 **Tests.** `test_reads_take_no_room_for_keys`, `test_a_strangers_posts_leave_room_for_others_keys`, `SharedKeys.*` and
-`Keys.ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast`. `test_a_stranger_with_many_names_leaves_room_for_others_keys` is expected to fail.
+`Keys.ThoseThatHaveExpiredFreeTheirRoomBehindOnesThatLast`. `test_a_stranger_with_many_names_fills_the_room_but_repeats_nothing` shows what is left.
