@@ -75,6 +75,7 @@ class Primary {
   void owed_swaps(Acknowledgement seen, Callback<DebtReport> done);
   void list_calls(Callback<CallList> done);
   void resolve_call(CallId id, Resolution resolution, Callback<> done);
+  void give_up_call(CallId id, Callback<GivenUp> done);
   void on(const HostId& from, const CallReport& report);
   // Gives the pieces of a copy of files to the guest's kernel, and gets its verdict once that is committed.
   void copy_in(uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done);
@@ -264,7 +265,6 @@ class Primary {
   std::unique_ptr<Console> console_;
   Inbox inbox_;
   Lobby lobby_;
-  uint64_t lobby_news_ = 0;           // A sum of all that can end a wait there.
   CheckpointNumber tables_from_ = 0;  // The images have the tables' pages once they hold this.
   std::optional<Lifetime> tables_reading_;
   Duration tables_asked_at_{};  // By `leased_`.
