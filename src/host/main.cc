@@ -137,7 +137,7 @@ int main(int argc, char** argv) {
   if (!tls) return complain(tls.error(), kBadConfiguration);
   if (const Result<> usable = host::check_gateway_certificate(*config); !usable)
     return complain(usable.error(), kBadConfiguration);
-  if (const Result<> usable = host::HttpsServices().load(*config); !usable)
+  if (const Result<> usable = host::HttpsServices().read(*config).result; !usable)
     return complain(usable.error(), kBadConfiguration);
   if (check_only) return EXIT_SUCCESS;
   if (const auto able = probe_host(); !able) return complain(able.error(), EXIT_FAILURE);
