@@ -28,7 +28,7 @@ def haproxy(cluster: Cluster, folder: Path) -> Iterator[Balancer]:
     with socket.create_server(("127.0.0.1", 0), backlog=1024) as listener, open(folder / "log", "w") as log:
         url = f"https://localhost:{listener.getsockname()[1]}"
         variables = {"LISTEN": f"fd@{listener.fileno()}", "CERTIFICATE": str(certificate),
-                     "KEEL_CA": str(cluster.directory / "ca.pem")}
+                     "KEEL_CA": str(cluster.directory / "ca.pem"), "SERVICE": "localhost"}
         process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", "/usr/sbin/haproxy", "-f", EXAMPLE / "haproxy.cfg"],
             env=os.environ | hosts | variables, pass_fds=[listener.fileno()], stderr=log,

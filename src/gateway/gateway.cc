@@ -1,5 +1,7 @@
 #include "gateway/gateway.h"
 
+#include <boost/url/parse.hpp>
+
 #include "gateway/idempotency.h"
 #include "net/timer.h"
 #include "protocol/limits.h"
@@ -24,6 +26,19 @@ struct Place {
 
 bool asks_if_ready(const HttpRequest& request) {
   return std::string_view(request.target).substr(0, request.target.find('?')) == "/readyz";
+}
+
+// A balancer in front of a single service need not name it.
+std::shared_ptr<const Exposure> find_served(const Hostnames& hostnames, std::string_view name) {
+  if (!name.empty()) return hostnames.find(parse_hostname(name).value_or(""));
+  std::shared_ptr<const Exposure> only;
+  const Hostnames::Snapshot records = hostnames.snapshot();
+  for (const auto& [hostname, record] : *records) {
+    if (!record->exposure.exposed) continue;
+    if (only && only->vm_id != record->exposure.vm_id) return nullptr;
+    only = {record, &record->exposure};
+  }
+  return only;
 }
 
 HttpResponse word_refusal(const HttpRequest* head, int status, std::string_view code,
@@ -77,13 +92,7 @@ void Gateway::handle(HttpRequest request, HttpRespond respond) {
   Result<std::string> hostname = take_hostname(request);
   if (!hostname) return respond(refusal(400, "invalid", hostname.error().message, ran));
   // Under an exposed hostname, every path is the program's.
-  if (asks_if_ready(request) && !hostnames_.find(*hostname)) {
-    if (readiness_ == Readiness::stopping && request.target.ends_with("?stopping=404"))
-      return respond(refusal(404, "unavailable", "this host is finishing its requests", ran));
-    return respond(readiness_ == Readiness::ready
-                       ? HttpResponse{.body = "ready\n", .content_type = "text/plain"}
-                       : refusal(503, "unavailable", "this host is starting, stopping or cut off", ran));
-  }
+  if (asks_if_ready(request) && !hostnames_.find(*hostname)) return check(request, std::move(respond));
   if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down", ran));
   ++open_;
   const auto counted = [this, respond = std::move(respond)](HttpResponse response) {
@@ -93,6 +102,29 @@ void Gateway::handle(HttpRequest request, HttpRespond respond) {
   const Time arrived = steady_now() - request.unread_for;
   route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname), arrived}),
         Copy::as_it_is);
+}
+
+// 404 tells a balancer to send nothing new here, and to leave alone what this host holds.
+void Gateway::check(const HttpRequest& request, HttpRespond respond) {
+  const Ran ran = earlier_tries_of(request);
+  const auto url = boost::urls::parse_origin_form(request.target);
+  if (!url) return respond(refusal(400, "invalid", "the query is malformed", ran));
+  const auto query = url->params();
+  const auto stopping = query.find("stopping");
+  if (readiness_ == Readiness::stopping && stopping != query.end() && (*stopping).value == "404")
+    return respond(refusal(404, "unavailable", "this host is finishing its requests", ran));
+  const auto answer = [this, ran, respond = std::move(respond)](bool serves) {
+    if (serves && readiness_ != Readiness::stopping)
+      return respond({.body = "ready\n", .content_type = "text/plain"});
+    respond(readiness_ == Readiness::ready
+                ? refusal(404, "unavailable", "no service of that hostname answers this host", ran)
+                : refusal(503, "unavailable", "this host is starting, stopping or cut off", ran));
+  };
+  const auto serves = query.find("serves");
+  if (serves == query.end()) return answer(readiness_ == Readiness::ready);
+  const std::shared_ptr<const Exposure> exposure = find_served(hostnames_, (*serves).value);
+  if (!exposure) return answer(false);
+  run_soon(core_, [this, exposure, answer] { reaches_(*exposure, answer); });
 }
 
 void Gateway::route(const CallPointer& call, Copy copy) {

@@ -14,8 +14,15 @@ class Gateway {
  public:
   enum class Readiness : uint8_t { unfit, ready, stopping };
 
-  Gateway(Executor own, Executor core, Hostnames& hostnames, Courier& courier)
-      : own_(std::move(own)), core_(std::move(core)), hostnames_(hostnames), courier_(courier) {}
+  // On the core thread: whether the VM's primary answers this host.
+  using Reaches = std::function<void(const Exposure&, std::function<void(bool)>)>;
+
+  Gateway(Executor own, Executor core, Hostnames& hostnames, Courier& courier, Reaches reaches)
+      : own_(std::move(own)),
+        core_(std::move(core)),
+        hostnames_(hostnames),
+        courier_(courier),
+        reaches_(std::move(reaches)) {}
 
   Result<> listen(const Address& address, const Tls& tls, size_t connections);  // On its own thread.
 
@@ -32,6 +39,7 @@ class Gateway {
 
   Result<std::shared_ptr<void>> admit(uint64_t large_body);
   void handle(HttpRequest request, HttpRespond respond);
+  void check(const HttpRequest& request, HttpRespond respond);
   void route(const CallPointer& call, Copy copy);
   void refresh_and_route(const CallPointer& call);
   Result<std::optional<ClientCertificate>> check_caller(const Exposure& exposure, const Stranger& caller);
@@ -41,6 +49,7 @@ class Gateway {
   const Executor core_;
   Hostnames& hostnames_;
   Courier& courier_;
+  const Reaches reaches_;
   std::atomic<Readiness> readiness_ = Readiness::unfit;
   std::atomic<bool> closed_ = false;
   std::atomic<size_t> open_ = 0;

@@ -6,6 +6,7 @@
 
 #include "host/api/deadline.h"
 #include "host/descriptor_shares.h"
+#include "protocol/wire/senders.h"
 
 namespace keel::host {
 namespace {
@@ -15,6 +16,7 @@ using gateway::Courier;
 constexpr Duration kPollEvery = gateway::Hostnames::kPollEvery;
 constexpr Duration kCutOff = kPollEvery * 7 / 2;
 constexpr size_t kHostsToAsk = 6;
+constexpr Duration kBetweenQuestions = 250ms;  // To one VM, however many strangers ask.
 
 Courier::Ports ports_of(const Services& services) {
   const auto submit = [&services](Submission submission, Callback<std::string> done,
@@ -45,7 +47,8 @@ FrontDoor::FrontDoor(const Services& services, IoThread& thread)
     : services_(services),
       thread_(thread),
       courier_(ports_of(services), services.config.name, services.boot, wall_clock_ns()),
-      gateway_(thread.executor(), services.core, services.hostnames, courier_),
+      gateway_(thread.executor(), services.core, services.hostnames, courier_,
+               std::bind_front(&FrontDoor::reaches, this)),
       poller_(services.core) {}
 
 Result<> FrontDoor::open() {
@@ -78,7 +81,39 @@ void FrontDoor::close() {
   gateway_.close();
 }
 
+// An answer counts for longer than a failover takes, which is to be only a delay.
+void FrontDoor::reaches(const gateway::Exposure& exposure, std::function<void(bool)> done) {
+  ask_primary(exposure);
+  const auto has_answered = [this, vm = exposure.vm_id] {
+    const auto reach = reaches_.find(vm);
+    return reach != reaches_.end() && steady_now() - reach->second.answered_at < kCutOff;
+  };
+  if (has_answered()) return done(true);
+  run_after(services_.core, kBetweenQuestions,
+            lifetime_.guard([has_answered, done = std::move(done)] { done(has_answered()); }));
+}
+
+// A question goes the way of a request, and the guest never sees it.
+void FrontDoor::ask_primary(const gateway::Exposure& exposure) {
+  Reach& reach = reaches_[exposure.vm_id];
+  if (reach.is_asking || steady_now() - reach.asked_at < kBetweenQuestions) return;
+  reach.is_asking = true;
+  reach.asked_at = steady_now();
+  services_.node.submit({.vm = exposure.vm,
+                         .client = std::string(senders::kGatewayClient) + "check",
+                         .owner = std::string(senders::kGateway) + services_.config.name.value,
+                         .vm_id = exposure.vm_id,
+                         .is_question = true},
+                        lifetime_.guard([&reach](const Result<Answer>& answer) {
+                          reach.is_asking = false;
+                          if (answer) reach.answered_at = steady_now();
+                        }));
+}
+
 void FrontDoor::poll() {
+  std::erase_if(reaches_, [now = steady_now()](const auto& each) {
+    return !each.second.is_asking && now - std::max(each.second.asked_at, each.second.answered_at) > kCutOff;
+  });
   if (tls_) look_for_other_racks();
   services_.hostnames.refresh(lifetime_.guard([this](const Result<>& refreshed) {
     if (refreshed) note_contact(store_answered_at_);

@@ -23,6 +23,15 @@ class FrontDoor {
   size_t open_requests() const { return gateway_.open_requests(); }
 
  private:
+  // What load balancers' checks have shown of one VM's primary.
+  struct Reach {
+    Time answered_at = kLongAgo;
+    Time asked_at = kLongAgo;
+    bool is_asking = false;
+  };
+
+  void reaches(const gateway::Exposure& exposure, std::function<void(bool)> done);
+  void ask_primary(const gateway::Exposure& exposure);
   void poll();
   void look_for_other_racks();
   void note_contact(Time& when);
@@ -37,6 +46,7 @@ class FrontDoor {
   Time store_answered_at_ = kLongAgo;
   Time any_answered_at_ = kLongAgo;  // Of the hosts in other racks that it asked.
   Time most_answered_at_ = kLongAgo;
+  std::map<VmId, Reach> reaches_;
   bool leaving_ = false;
   Lifetime lifetime_;
 };
