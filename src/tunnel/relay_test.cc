@@ -245,7 +245,7 @@ TEST_F(Tunnel, OneHostsRefusalEndsNothing) {
 }
 
 TEST_F(Tunnel, EndsWithItsRuleItsCertificateOrItsVm) {
-  const auto end_after = [this](const Client::Options& options, const std::function<void()>& change) {
+  const auto end_after = [](const Client::Options& options, const std::function<void()>& change) {
     Command command(options, {kEcho});
     const Peer peer = command.connect(kEcho);
     EXPECT_TRUE(echoes(peer));

@@ -112,7 +112,7 @@ TEST_F(TunnelServer, CutsBatchesBetweenPacketsAndDropsWhatTheCommandCannotTake) 
   for (Frame frame; (frame = next_frame()).kind != Kind::resume;) {
     for (const std::string& each : network::test::records(frame.body)) packets += each == packet ? 1 : 0;
   }
-  EXPECT_NEAR(packets, Server::kMostBacklog / packet.size(), 5);
+  EXPECT_NEAR(packets * packet.size(), Server::kMostBacklog, kLargestFrame + packet.size());
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ Cluster::Cluster(const keel::test::Authority& authority, Options options)
 Cluster::~Cluster() { thread_.stop(); }
 
 void Cluster::start_host(size_t index) {
-  Host& host = hosts_[index].emplace();
+  hosts_[index] = std::make_unique<Host>();
+  Host& host = *hosts_[index];
   const auto pass = [this, index, &host](const HostId& primary, auto message) {
     if (host.is_cut_off) return;
     to_device(primary, [index, message](Device& device) { device.on(id_of(index), message); });
@@ -140,7 +141,7 @@ void Cluster::run_guest() {
 
 void Cluster::tick() {
   if (holder_) holder_->device().tick();
-  for (std::optional<Host>& host : hosts_) {
+  for (const auto& host : hosts_) {
     if (host) host->edge->tick();
   }
   tick_timer_.after(50ms, [this] { tick(); });

@@ -91,7 +91,7 @@ class Cluster {
   const Tls tls_;
   Options options_;
   std::vector<Address> addresses_{kHosts, Address{"127.0.0.1"}};
-  std::array<std::optional<Host>, kHosts> hosts_;
+  std::array<std::unique_ptr<Host>, kHosts> hosts_;
   VmId vm_{1};
   Generation generation_;
   std::optional<Guest> guest_;

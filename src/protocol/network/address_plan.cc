@@ -45,7 +45,8 @@ Result<AddressPlan> AddressPlan::decode(std::string_view text) {
     }
     const json vms = stored_json::take(object, "vms");
     for (const auto& [id, address] : vms.items()) {
-      if (!plan.is_used(plan.addresses_[VmId{from_hex(id)}] = address_in(address)))
+      plan.addresses_[VmId{from_hex(id)}] = address_in(address);
+      if (!plan.is_used(address_in(address)))
         throw std::invalid_argument("a VM has an address that was never given");
     }
     plan.unknown_ = stored_json::to_unknown(object);

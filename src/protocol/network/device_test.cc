@@ -167,7 +167,7 @@ TEST_F(NetworkDevice, HeldPacketsAreBoundedInBytesAndInReleases) {
   for (int epoch = 0; epoch < 40; ++epoch) holder_->take_epoch(bulk);
   EXPECT_LE(device().held_bytes(), Device::kMostHeldBytes);
   holder_->commit();
-  EXPECT_NEAR(sent().size(), Device::kMostHeldBytes / 60'000, 4);
+  EXPECT_NEAR(sent().size(), Device::kMostHeldBytes / 60'000.0, 4);
   for (int epoch = 0; epoch < 5000; ++epoch) holder_->take_epoch(batch({packet(kListener, kClient, kAck)}));
   EXPECT_LE(holder_->held_actions(), 2048);
   holder_->commit();

@@ -164,7 +164,7 @@ TEST(Rations, OnePeersFloodOfSynsLeavesRoomForOthersAndForData) {
     ASSERT_TRUE(rations.allow(now, ip("10.9.0.2"), true, 60));
     ASSERT_TRUE(rations.allow(now, ip("10.9.0.1"), false, 1500));
   }
-  EXPECT_NEAR(flood, (10 * Rations::kOpeningsPerSecond + Rations::kOpeningsAtOnce) / 2, 2);
+  EXPECT_NEAR(flood, (10 * Rations::kOpeningsPerSecond + Rations::kOpeningsAtOnce) / 2.0, 2);
 }
 
 TEST(Rations, BoundFloodsFromManyPeersAndOfAnySize) {
