@@ -2,9 +2,9 @@
 //
 // Invariants:
 // - A holder begins an attempt only once a checkpoint is committed that names it as the call's last sender.
-//   A call that only reads needs no sender, but waits for its checkpoint all the same.
+//   A call that is repeatable needs no sender, but waits for its checkpoint all the same.
 // - Once an attempt may have arrived, another is made only with the same key, in the first half of its life,
-//   or to the same VM under the same number.
+//   or to the same VM under the same number. It speaks for the same account.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
 // - A call that has an effect stays in the book, with any unread response, while it is open, in doubt or
 //   owed.
@@ -18,6 +18,7 @@
 
 #include "protocol/calls/call_book.h"
 #include "protocol/calls/call_clock.h"
+#include "protocol/calls/call_kind.h"
 #include "protocol/calls/call_list.h"
 #include "protocol/calls/call_pages.h"
 #include "protocol/calls/call_text.h"
@@ -60,7 +61,7 @@ class Calls {
   // Whether a guest that has taken the first of `untaken` may have made these calls.
   bool plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const;
   void taken(const CallAnswer& answer);
-  void hear(GuestCall news);
+  bool hear(GuestCall news);  // True if that is a request which is a payment, whatever becomes of it.
   void program_ended();
   std::optional<CallOutcome> outcome_of(uint64_t debt) const;
 
@@ -106,6 +107,8 @@ class Calls {
   CallList list() const;
   const Call* in_doubt(CallId id) const;
   Result<> resolve(CallId id, Resolution resolution);
+  // No more attempts begin. It answers once the running one has ended, and the call's end is committed.
+  void give_up(CallId id, Callback<GivenUp> done);
 
  private:
   // What only this holder knows of an open call.
@@ -122,10 +125,15 @@ class Calls {
     Time due = kLongAgo;
     Time since;
     bool report_came = false;
-    bool lacks_room = false;  // It is here only until the pages have shown whether its key is known.
-    bool maybe_sent = false;  // By this holder.
-    Duration wait{};          // Before the latest try.
+    bool lacks_room = false;     // It is here only until the pages have shown whether its key is known.
+    bool maybe_sent = false;     // By this holder.
+    Duration wait{};             // Before the latest try.
+    Time not_before = kLongAgo;  // As the service has asked.
+    uint32_t uncommitted_renewals = 0;  // Of its request, which may not leave meanwhile.
+    Time failed_at = kLongAgo;          // Its latest attempt.
     std::shared_ptr<Flight> flight;
+    std::shared_ptr<std::atomic<bool>> revoked;  // That one's permit.
+    std::vector<Callback<GivenUp>> giving_up;
     Attempt last;
     uint32_t last_status = 0;              // A success stays.
     Effect effect = Effect::may_have_run;  // Once it is answered.
@@ -143,6 +151,9 @@ class Calls {
     Duration pause{};
     Time pause_ends;
     std::optional<CallId> trial;
+    Time paid_at = kLongAgo;  // A payment last got a success.
+    // Those that have failed twice with no success between. The next success ends their wait.
+    std::set<CallId> in_outage;
   };
 
   // A large response, until the kernel has taken its last piece.
@@ -162,19 +173,24 @@ class Calls {
 
   // calls.cc
   const CallTerms& terms_of(const std::string& outlet) const;
-  void made(GuestCall news);
+  void hear_of_reading(Call call, CallStep step);
+  bool made(GuestCall news);
+  CallKind classify(const Call& call, const CallRequest& request, bool has_key) const;
+  void take_payment(Call call, const CallRequest& request, GuestCall news);
   void note_request(Call& call, uint64_t serial);
   std::string why_no_room(const Call& call) const;
   void add(Call call, std::string request, bool key_is_free);
   void refuse(const GuestCall& request, CallError error, std::string_view why);
-  void refuse(uint64_t ticket, uint64_t debt, CallError error, std::string_view why);
+  void refuse(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
   void tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
   void answer_itself(Call answer, CallError error, std::string_view why);
   void turn_callers_away(Call call, CallError error, std::string_view why);
+  void end_without_effect(Call call, CallError error, std::string_view why);
   void end_unsent(Call call, CallError error, std::string_view why);
   void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response);
   void store_answer(Call call);
   void drop_read(const Call& call);
+  void end_unanswered(Call call, CallError error, std::string_view why);
   void owe_refusal(Call refusal);
   CallId next_id() { return {record_.generation, ++last_number_}; }
 
@@ -182,7 +198,9 @@ class Calls {
   static std::string already_made(const Call& first);
   std::string difference_from(const Call& first, const Call& call, const CallRequest& request) const;
   void reuse_key(Call first, Call call, const CallRequest& request, GuestCall news);
-  bool fetch(Call& call, const Call& first) const;  // Makes it a resend of the first, if that is safe.
+  // Makes it a resend of the first, if that is safe.
+  bool fetch(Call& call, const Call& first, const CallRequest& request) const;
+  void renew(const Call& first, const CallRequest& retry, const std::string& text);
   void join(Call first, const GuestCall& repeat);
   void deliver_stored(const Call& call, const Caller& caller);
   bool check_key(CallId id);
@@ -203,20 +221,25 @@ class Calls {
   void begin(const Call& call);
   void await_commit(CallId id);
   void schedule(CallId id, Time due);
+  void hasten(CallId id);
   void close(CallId id);
   void claim(Call& call);
   void give_up_claim(Call call);
   void step(const Call& call);
+  void step_to_service(const Call& call, CallOutlet* outlet);
+  std::string why_no_first_attempt(const Call& call, const CallOutlet* outlet) const;
   std::optional<Time> awaits_report_until(const Call& call) const;
   bool has_its_turn(const Call& call);
   void dial(CallId id, CallOutlet& outlet);
   std::string why_no_resend(const Call& call, const CallOutlet* outlet) const;
+  bool has_dead_credentials(const Call& call) const;
   void send(const Call& call, CallOutlet& outlet);
   void on_attempt(CallId id, Attempt attempt);
   void pause_after_failure(const Call& call, const Attempt& attempt);
   std::optional<Effect> effect_of(const Call& call, uint32_t status) const;  // Nothing if it is no outcome.
   void answer(const Call& call, Effect effect);
   void try_again(const Call& call);
+  void back_off(const Call& call);
   void store_answers();
 
   // calls_reports.cc
@@ -236,6 +259,7 @@ class Calls {
   void submit(const Call& call);
   void on_reply(const Call& call, ServiceReply reply);
   void on_refusal(const Call& call, const Error& error);
+  void on_not_run(const Call& call, std::string why);
   void wait_for_callee(CallId id, Delivery delivery, const Error& error);
   void follow_name(Call call, VmId present);
   void end_with(const Call& call, CallError error, std::string_view what_callee_did);
@@ -244,6 +268,8 @@ class Calls {
   std::string what_happened(const Call& call) const;
   bool is_stuck(const Call& call) const;
   void doubt(Call call, const std::string& why, CallError error = CallError::in_doubt);
+  void end_given_up(const Call& call);
+  void note_given_up(const Call& call, Open& closed);
 
   Context& context_;
   const VmRecord& record_;
@@ -259,6 +285,8 @@ class Calls {
   std::map<CallId, Open> open_;
   std::set<std::pair<Time, CallId>> due_;
   std::vector<CallId> uncut_;
+  std::vector<CallId> renewed_uncut_;
+  std::vector<std::pair<Callback<GivenUp>, GivenUp>> given_up_uncut_;
   std::set<CallId> unchecked_;  // The pages have yet to show that their keys are free.
   std::deque<std::pair<CallId, Caller>> awaiting_pages_;  // For their responses.
   std::map<uint64_t, Offer> offers_;                      // By ticket.

@@ -4,6 +4,18 @@
 #include "protocol/wire/reasons.h"
 
 namespace keel {
+namespace {
+
+// Nearly all of a token request is a secret, and nobody needs it to resolve anything.
+void hide_grant(CallRequest& request) {
+  const std::string_view grant = grant_in(request);
+  if (grant.empty()) return;
+  request.body = fmt::format("grant_type={}", grant);
+  request.target.resize(std::min(request.target.size(), request.target.find('?')));
+  request.fields.clear();
+}
+
+}  // namespace
 
 std::string Calls::what_happened(const Call& call) const {
   const Open& open = open_.at(call.id);
@@ -21,6 +33,7 @@ std::string Calls::what_happened(const Call& call) const {
 }
 
 void Calls::doubt(Call call, const std::string& why, CallError error) {
+  if (!call.has_effect) return end_unanswered(std::move(call), error, why);
   if (call.effect == Effect::ran) return end_unsent(call, CallError::already_made, already_made(call));
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
@@ -33,6 +46,42 @@ void Calls::doubt(Call call, const std::string& why, CallError error) {
   call.report_follows = !open.report_came;
   call.why = why;
   turn_callers_away(std::move(call), error, text);
+}
+
+void Calls::give_up(CallId id, Callback<GivenUp> done) {
+  if (handed_over_) return done(fail(Errc::unavailable, "the VM is being handed over"));
+  if (in_doubt(id) != nullptr) return void(given_up_uncut_.emplace_back(std::move(done), GivenUp{}));
+  if (!open_.contains(id)) {
+    return done(fail(Errc::conflict, reason::kNotOpen,
+                     "call {} is not open: it has ended, or has never been made", to_string(id)));
+  }
+  Open& open = open_.at(id);
+  open.giving_up.push_back(std::move(done));
+  if (open.revoked) *open.revoked = true;
+  if (open.state == Open::State::answered) return void(store_response(id));
+  // Otherwise `step` ends it.
+  if (open.state != Open::State::flying && !unchecked_.contains(id) && !awaits_report_until(*book_.find(id)))
+    end_given_up(*book_.find(id));
+}
+
+void Calls::end_given_up(const Call& call) {
+  if (call.has_effect && !may_have_arrived(call))
+    return end_without_effect(call, CallError::not_sent, "an operator has given it up");
+  const std::string before = what_happened(call);
+  doubt(call, fmt::format("{}{}an operator has given it up", before, before.empty() ? "" : ", and "));
+}
+
+void Calls::note_given_up(const Call& call, Open& closed) {
+  using enum GivenUp::Fate;
+  GivenUp end{call.has_effect ? not_sent : dropped};
+  if (call.stage == CallStage::in_doubt) {
+    end = {in_doubt};
+  } else if (closed.state == Open::State::answered) {
+    end = {answered, closed.last.status};
+  } else if (call.effect == Effect::ran) {
+    end = {answered, call.status};
+  }
+  for (Callback<GivenUp>& done : closed.giving_up) given_up_uncut_.emplace_back(std::move(done), end);
 }
 
 OutletNames Calls::outlets_in_use() const {
@@ -123,6 +172,7 @@ CallList Calls::list() const {
                       .senders = call.sending_hosts(),
                       .status = in_doubt ? call.status : open_.at(id).last_status,
                       .why = in_doubt ? call.why : what_happened(call)};
+    hide_grant(listed.request);
     for (std::string* text : {&listed.request.target, &listed.request.body}) *text = secrets.hide(*text);
     for (CallField& field : listed.request.fields) field.value = secrets.hide(field.value);
     list.calls.push_back(std::move(listed));

@@ -87,23 +87,23 @@ void Calls::submit(const Call& call) {
   Submission submission = submission_for(record_, call, number_at_callee(id), *request);
   // A read's reply need not be kept, so a caller that is away holds no room with those.
   if (call.has_effect) submission.awaits = lanes_.next_list({call.callee, call.lane}, record_.generation);
-  ask_callee(id, std::move(submission),
-             [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
-               if (reply == kNoMemoryInRing) {
-                 return end_with(
-                     *book_.find(id), CallError::not_sent,
-                     "has no memory for it, and all its requests are waiting for calls that lead back there");
-               }
-               reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
-                     : on_refusal(*book_.find(id), reply.error());
-             });
+  ask_callee(
+      id, std::move(submission), [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
+        if (reply == kNoMemoryInRing) {
+          return on_not_run(
+              *book_.find(id),
+              "has no memory for it, and stands still in a ring of calls: see `keel vm set --concurrency`");
+        }
+        reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
+              : on_refusal(*book_.find(id), reply.error());
+      });
 }
 
 void Calls::on_reply(const Call& call, ServiceReply reply) {
   note_callee(call.outlet, call.callee_id);
   switch (reply.kind) {
     case ServiceReply::Kind::response: {
-      if (reply.status / 100 == 3) lead_back(reply.head, call);
+      lead_back(reply.head, call);
       Attempt answer{.delivery = Delivery::answered,
                      .status = static_cast<uint32_t>(reply.status),
                      .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)};
@@ -112,7 +112,7 @@ void Calls::on_reply(const Call& call, ServiceReply reply) {
       return;
     }
     case ServiceReply::Kind::not_run:
-      return end_with(call, CallError::not_sent, "needs a restart before it can take calls");
+      return on_not_run(call, "needs a restart before it can take calls");
     case ServiceReply::Kind::too_large:
       open_.at(call.id).effect = Effect::ran;
       return end_with(call, CallError::too_large, "answered, but its response is over the limit");
@@ -140,7 +140,7 @@ void Calls::on_refusal(const Call& call, const Error& error) {
           });
     case Errc::too_old:
     case Errc::conflict:
-      if (!call.has_effect) {
+      if (!call.has_effect && !call.is_single_use) {
         open.sent_as = next_id();
         break;
       }
@@ -149,12 +149,31 @@ void Calls::on_refusal(const Call& call, const Error& error) {
       return end_with(call, CallError::in_doubt, "no longer knows whether it ran");
     case Errc::invalid:
       // An earlier attempt could yet meet a later program, which has a port.
-      if (!may_have_arrived(call)) return end_with(call, CallError::not_sent, "has no HTTP port");
+      if (!may_have_arrived(call)) return on_not_run(call, "has no HTTP port");
       break;
     default:
       break;
   }
   wait_for_callee(id, error.code == Errc::unknown ? Delivery::unknown : Delivery::unsent, error);
+}
+
+// A forced recovery can make a VM forget that it ran a call, and even one attempt may reach it both before
+// and after that. So its word is proof only while it has the generation that it had at first.
+void Calls::on_not_run(const Call& call, std::string why) {
+  if (!call.has_effect) return end_with(call, CallError::not_sent, why);
+  const CallId id = call.id;
+  context_.directory.read(
+      call.callee, [this, id, why = std::move(why),
+                    flight = std::weak_ptr(open_.at(id).flight)](const Result<VmRecord>& callee) {
+        if (flight.expired()) return;
+        if (!callee && callee.error().code != Errc::not_found)
+          return wait_for_callee(id, Delivery::unknown, callee.error());
+        const Call& now = *book_.find(id);
+        if (callee && callee->id == now.callee_id && callee->generation == now.callee_generation)
+          return end_with(now, CallError::not_sent, why);
+        end_with(now, CallError::in_doubt,
+                 why + ". It has changed its primary since, and may have run it before");
+      });
 }
 
 void Calls::wait_for_callee(CallId id, Delivery delivery, const Error& error) {
@@ -173,9 +192,7 @@ void Calls::follow_name(Call call, VmId present) {
 void Calls::end_with(const Call& call, CallError error, std::string_view what_callee_did) {
   const std::string why = fmt::format("the VM {} {}", call.callee, what_callee_did);
   if (call.has_effect && error != CallError::not_sent) return doubt(call, why, error);
-  Call unsent = call;
-  unsent.effect = Effect::none;
-  end_unsent(std::move(unsent), error, why);
+  end_without_effect(call, error, why);
 }
 
 std::vector<Waits::Item> Calls::awaited_at_vms() const {
