@@ -33,7 +33,8 @@ struct Ended {
   uint32_t peer = 0;
   uint16_t peer_port = 0;
   uint16_t unused = 0;
-  // The bytes that went with it, if the program had closed it or ended, and so gets no error.
+  // The bytes that went with it, if the program has ended. While that runs they are given as 0: a peer that
+  // leaves early is an everyday event, and says nothing of whether the program's end will be clean.
   uint32_t unacknowledged = 0;
   uint32_t unread = 0;
 };
