@@ -138,7 +138,7 @@ The tests' failovers lose packets but never set the guest back, which only the s
 | The constructor, and `end_import` | Make the `Device` once the journal is whole, and before anything is cut. After a forced recovery, call `end_connections` |
 | `Hooks` | `is_up` is a peer that is not silent. `look_up` needs a new port, over `NameLookup` |
 | `tick` | `tick`. Call `set_filter` only when the rules, the program's port or the cluster's addresses have changed, since it visits every connection |
-| `start_machine`, and each `machine_.reset()` | `guest_started` and `guest_stopped`. Neither is for a rehearsal or a drill, which then gets no packets |
+| `start_machine`, and each `machine_.reset()` | `guest_started` and `guest_stopped`. A drill gets an empty `Filter`. A rehearsal gets no device, so a program with `--connect` must skip it |
 | `record_epoch` | `take`. If that gives true, `note_payment` |
 | `take_epoch` | `release`, after the epoch's own `cut` and not inside `cut`. `haste_of` gives `majority` for an epoch with packets |
 | `Pacer` | Hold the guest while `held_bytes` is over half its limit. Beyond the limit, packets are dropped |
