@@ -162,9 +162,12 @@ class Cluster:
         return next(float(line.split()[1]) for line in lines if line.startswith(name + " "))
 
     def create_vm(self, name: str, guest: str = "settle", memory_mib: int = 16, disk_mib: int = 0,
-                  args: Sequence[str] = (), hosts: Sequence[str] = ()) -> Json:
-        """Runs a program from build/guests, and returns the VM once it is protected."""
-        query = {"memory_mib": memory_mib, "disk_mib": disk_mib, "args": json.dumps(list(args))}
+                  args: Sequence[str] = (), hosts: Sequence[str] = (), **declared: str) -> Json:
+        """Runs a program from build/guests, and returns the VM once it is protected.
+
+        It may be declared as in the API, with kind="worker" or safe_to_end="between-requests".
+        """
+        query = {"memory_mib": memory_mib, "disk_mib": disk_mib, "args": json.dumps(list(args)), **declared}
         query |= {"hosts": ",".join(hosts)} if hosts else {}
         program = (BUILD / "guests" / guest).read_bytes()
         response = self.call("PUT", f"/v1/vms/{name}?{urlencode(query)}", program, patience=30)

@@ -111,6 +111,8 @@ static void start_with(char* step) {
   if (is(step, "note=")) keel_disk_write(0, memset(block, (int)number, sizeof block), 1);
   if (is(step, "abort-before=") && keel_now() < number) abort();
   if (is(step, "swap=")) keel_swap(step + 5, strlen(step + 5), NULL, 0, "x", 1);
+  if (is(step, "pay=") && keel_swap(step + 4, strlen(step + 4), NULL, 0, "x", 1) > 0)
+    keel_wait_for_outcome(&event, INT64_MAX);
   if (is(step, "say=")) puts(step + 4);
   if (is(step, "cut=")) step[3] = 0;
   if (is(step, "abort-on-block=") && keel_disk_read(0, block, 1) == 0 && block[0] == number) abort();
