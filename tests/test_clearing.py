@@ -11,12 +11,13 @@ from harness.clearing import Books, judge
 
 
 @pytest.mark.network_faults
-def test_the_bank_has_each_payment_once_while_hosts_are_killed_frozen_and_cut_off():
+def test_the_bank_has_each_payment_once_through_a_rollout_and_while_hosts_are_killed_frozen_and_cut_off():
     done = subprocess.run([sys.executable, "-m", "harness.clearing"], cwd=Path(__file__).parents[1],
                           env=os.environ | {"PYTHONPATH": "lab:python"},
                           capture_output=True, text=True, timeout=900)
     assert done.returncode == 0, done.stdout + done.stderr
     assert done.stdout.count("has taken over") == 3 and " 0 duplicated, 0 lost" in done.stdout
+    assert "in place of release 1" in done.stdout and "Release 2 serves" in done.stdout
 
 
 def test_the_count_notices_forged_records():

@@ -2,8 +2,10 @@
 //
 //	POST /payments    {"reference": TEXT, "to": TEXT, "amount": CENTS} pays at the bank, and gives its answer
 //	GET  /payments    lists the bank's receipts
+//	GET  /release     says which release this is
 //
 // BANK_URL is the bank's address. In a VM it is the outlet clearbank.
+// The receipts are a variable, which a failover keeps. RECEIPTS names a file that passes them to the next release.
 package main
 
 import (
@@ -16,10 +18,28 @@ import (
 	"sync"
 )
 
+var release = "1" // go build -ldflags '-X main.release=2' makes another.
+
 type service struct {
 	bank     string
 	lock     sync.Mutex
 	receipts []json.RawMessage
+	file     io.Writer
+}
+
+func (s *service) openReceipts(path string) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for earlier := json.NewDecoder(file); earlier.More(); {
+		var receipt json.RawMessage
+		if err := earlier.Decode(&receipt); err != nil {
+			log.Fatal(err)
+		}
+		s.receipts = append(s.receipts, receipt)
+	}
+	s.file = file
 }
 
 func (s *service) pay(order []byte) (int, []byte, error) {
@@ -33,6 +53,9 @@ func (s *service) pay(order []byte) (int, []byte, error) {
 		s.lock.Lock()
 		defer s.lock.Unlock()
 		s.receipts = append(s.receipts, append([]byte(nil), receipt...))
+		if _, err := s.file.Write(receipt); err != nil {
+			log.Fatal(err) // To answer would say that the payment is recorded.
+		}
 	}
 	return response.StatusCode, receipt, err
 }
@@ -59,6 +82,11 @@ func main() {
 	if !given {
 		bank = os.Getenv("KEEL_OUTLET_URL") + "/clearbank"
 	}
-	http.Handle("/payments", &service{bank: bank, receipts: []json.RawMessage{}})
+	payments := &service{bank: bank, receipts: []json.RawMessage{}, file: io.Discard}
+	if path, given := os.LookupEnv("RECEIPTS"); given {
+		payments.openReceipts(path)
+	}
+	http.Handle("/payments", payments)
+	http.HandleFunc("/release", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, release) })
 	log.Fatal(http.ListenAndServe(":8080", nil))
 }

@@ -1,7 +1,9 @@
-"""Runs examples/clearing: clients pay through HAProxy and a VM while hosts fail, and the bank counts."""
+"""Runs examples/clearing: clients pay through HAProxy and a VM while hosts fail and a new release is
+rolled out, and the bank counts."""
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -25,6 +27,7 @@ BANK_DELAY_MS = 100  # After it has paid, so that every fault finds payments tha
 CLIENT_TIMEOUT_S = 5
 CLIENT_RETRIES = 12
 PAYMENTS_BETWEEN_FAULTS = 200
+WATCH_S = 2  # For which `keel apply` watches a release.
 
 Client = Callable[[Json], Json]  # Gives the receipt for an order.
 
@@ -33,11 +36,11 @@ def headers_for(order: Json) -> dict[str, str]:
     return {"Idempotency-Key": order["reference"], "Content-Type": "application/json"}
 
 
-def curl(balancer: Balancer, *options: str) -> bytes:
+def curl(balancer: Balancer, *options: str, path: str = "/payments") -> bytes:
     # With --fail, the body of an attempt that is tried again stays out of the output.
     return subprocess.run(["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", balancer.ca,
                            "--max-time", str(CLIENT_TIMEOUT_S), "--retry", str(CLIENT_RETRIES),
-                           "--retry-all-errors", *options, balancer.url + "/payments"],
+                           "--retry-all-errors", *options, balancer.url + path],
                           check=True, stdout=subprocess.PIPE).stdout
 
 
@@ -90,12 +93,20 @@ def paying(clients: list[Client]) -> Iterator[Books]:
         thread.join()
 
 
-def deploy(cluster: Cluster, bank: HttpsBank, folder: Path) -> None:
-    cluster.add_settings(bank.outlet("clearbank"))
-    subprocess.run(["/usr/bin/go", "build", "-o", folder / VM, EXAMPLE / "payments.go"],
-                   env=os.environ | {"CGO_ENABLED": "0"}, check=True)
-    cluster.keel("vm", "create", VM, program=folder / VM, memory=128, http=8080, outlet="clearbank",
-                 expose="localhost", no_effect="401,403,404,429")
+def deploy(cluster: Cluster, folder: Path, release: int) -> None:
+    subprocess.run(["/usr/bin/go", "build", f"-ldflags=-X main.release={release}", "-o", folder / "root" / VM,
+                    EXAMPLE / "payments.go"], env=os.environ | {"CGO_ENABLED": "0"}, check=True)
+    cluster.keel("apply", shutil.copy(EXAMPLE / "vms.toml", folder), yes=True, watch=WATCH_S)
+
+
+def roll_out(cluster: Cluster, balancer: Balancer, books: Books, folder: Path) -> None:
+    cluster.wait_until_protected(VM)
+    books.await_payments(PAYMENTS_BETWEEN_FAULTS)
+    say(f"Rolling out a new release in place of release {curl(balancer, path='/release').decode()}")
+    before = len(books.receipts)
+    deploy(cluster, folder, release=2)
+    say(f"  Release {curl(balancer, path='/release').decode()} serves, and "
+        f"{len(books.receipts) - before} payments were made meanwhile")
 
 
 def survive(cluster: Cluster, books: Books, doing: str, fault: str) -> None:
@@ -144,11 +155,13 @@ def show(folder: Path) -> bool:
           haproxy(cluster, folder / "haproxy") as balancer):
         say(f"Started {len(cluster.hosts)} hosts, HAProxy, and an HTTPS bank on PostgreSQL")
         bank.set(delay_ms=BANK_DELAY_MS)
-        deploy(cluster, bank, folder)
+        cluster.add_settings(bank.outlet("clearbank"))
+        deploy(cluster, folder, release=1)
         clients = [curl_client(balancer)] * 4 + [urllib3_client(balancer) for _ in range(12)]
         with paying(clients) as books:
             say(f"{len(clients)} clients, with curl and urllib3, are paying through {balancer.url}/payments")
             survive(cluster, books, "Killing", "kill")
+            roll_out(cluster, balancer, books, folder)
             survive(cluster, books, "Freezing", "pause")
             if network.permitted():
                 survive(cluster, books, "Cutting off", "partition")
