@@ -4,10 +4,13 @@ import base64
 
 import pytest
 
+from declarations import ON_EXIT
 from harness import wait_for
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import ask, refusal
 from test_restart import keel, start, started
+
+FINISHING = ("--env", "FINISHES=1", *ON_EXIT)  # Without the variable, that is true only of what it has queued.
 
 
 @pytest.fixture(scope="module")

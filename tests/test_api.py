@@ -177,7 +177,7 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
     operations = {(method.upper(), path): operation for path, item in api["paths"].items()
                   for method, operation in item.items() if method != "parameters"}
     assert set(operations) == set(documented_routes())
-    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"], safe_to_end="between-requests")
     cluster.keel("vm", "grow", "teller", key_room=8)
     for last in (("POST", "/v1/vms/{vm}/import"), ("POST", "/v1/vms/{vm}/accept"), ("DELETE", "/v1/vms/{vm}"),
                  ("DELETE", "/v1/hosts/{host}")):

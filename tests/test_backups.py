@@ -28,7 +28,7 @@ def store(c):
 
 def create(cluster, name, *labels):
     cluster.keel("vm", "create", name, *(f"--label={label}" for label in labels),
-                 program=BUILD / "guests/bookkeeper", memory=8, disk=1)
+                 program=BUILD / "guests/bookkeeper", memory=8, disk=1, safe_to_end="between-requests")
     return cluster.wait_until_protected(name)
 
 

@@ -74,7 +74,7 @@ LATE_QUERIES = {
 @pytest.mark.parametrize("caller_leaves", [True, False])
 def test_no_change_is_carried_out_by_a_host_that_wakes_with_it(c, caller_leaves):
     """A caller that seems to stay may be one whose leaving has yet to reach the host."""
-    c.create_vm("a", guest="starter", hosts=["h1", "h2", "h3"])
+    c.create_vm("a", guest="starter", hosts=["h1", "h2", "h3"], safe_to_end="between-requests")
     c.create_vm("stopped", hosts=["h1", "h2", "h3"])
     c.keel("vm", "restart", "a", program=BUILD / "guests/starter", env="RELEASE=2")
     c.keel("vm", "stop", "stopped")
@@ -480,7 +480,7 @@ def test_a_program_hears_of_an_abandoned_request_when_it_next_runs(c, program, i
 
 
 def test_a_stopped_vm_shows_the_swaps_that_it_owes_and_is_not_deleted_with_them(c):
-    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.create_vm("teller", hosts=["h1", "h2", "h3"], safe_to_end="between-requests")
     c.dev("kill", "bank")
     with pytest.raises(TimeoutError):
         c.call("PUT", "/v1/vms/teller/inbox/a/1", b"settle a paid", patience=1, timeout=0)

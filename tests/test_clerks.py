@@ -2,7 +2,8 @@
 
 Each clerk pays for every request, and from three timers. It uses its language's own HTTP client, with a
 timeout that over half of the bank's answers miss. It tries again until it has the outcome, which it writes
-in /ledger. MANNER says whether it dies at SIGTERM, finishes its payments first, or has no timers.
+in /ledger. MANNER says whether it dies at SIGTERM, finishes its payments first, or has no timers. Each of its
+releases is declared as that makes true.
 
 `--fault-seconds 600` makes the test go on for that long, and `--fault-seed` chooses the faults.
 """
@@ -19,7 +20,7 @@ import pytest
 
 from harness import java, wait_for
 from test_languages import GO, SOURCES, output
-from test_owed_swaps import owed
+from test_owed_swaps import acknowledge, owed, refusal
 from test_restart import REFUSED, keel, repeating, start, started
 from test_services import EXAMPLES, parsed
 from test_waiting_work import stalled_bank
@@ -29,6 +30,7 @@ CLERKS = SOURCES / "clerks"
 LANGUAGES = ["go", "java", "node", "python"]
 FAULTS = ["abrupt", "graceful", "stop", "move", "crash"]
 CLIENTS_EACH = 3
+SAFE_TO_END = {"abrupt": "none", "graceful": "on-exit", "idle": "between-requests"}
 
 
 def make_node_root(root):
@@ -57,6 +59,11 @@ def make_root(language, root):
     output(EXAMPLES / "python/make-root", root)
     shutil.copy(CLERKS / "clerk.py", root)
     return "/usr/bin/python3", ["--memory", 128, "--", "/clerk.py"]
+
+
+def left_by_the_ended(listing):
+    """Without those that are only counted, which are long booked."""
+    return [swap["key"] for swap in listing["swaps"] if swap["program"] == "ended" and "key" in swap]
 
 
 class Clerk:
@@ -91,23 +98,29 @@ class Clerk:
         wait_for(lambda: len(self.confirmed) > before + CLIENTS_EACH, f"payments by {self.name}", 90)
 
     def left_owing(self):
-        return [swap["key"] for swap in owed(self.c, self.name)["swaps"] if swap["program"] == "ended"]
+        return left_by_the_ended(owed(self.c, self.name))
 
     def acknowledge(self):
         """As an operator would. Gives whether anything was owed."""
         listing = owed(self.c, self.name)
-        if ended := [swap["key"] for swap in listing["swaps"] if swap["program"] == "ended"]:
+        if ended := left_by_the_ended(listing):
             self.c.wait_for_vm(self.name, lambda vm: vm["held"])
             self.acknowledged += ended
             self.c.keel("vm", "swaps", self.name, acknowledge=listing["through"])
         return bool(ended)
 
     def restart(self, manner):
-        """Its timers leave no idle moment, so it has to be ended regardless."""
-        done = start(self.c, "restart", self.name, "--env", f"MANNER={manner}", "--finish-within", 5,
-                     program=self.program)
-        assert self.manner != "graceful" or not self.left_owing()
-        assert done.returncode == (REFUSED if self.acknowledge() else 0), done.stderr
+        """One that dies at SIGTERM has to be ended regardless, and then its successor waits."""
+        def attempt(*options):
+            return start(self.c, "restart", self.name, "--env", f"MANNER={manner}", "--safe-to-end",
+                         SAFE_TO_END[manner], *options, program=self.program)
+
+        done = attempt()
+        if self.manner == "abrupt":
+            assert done.returncode == REFUSED and "safe to end" in done.stderr, done.stderr
+            done = attempt("--finish-within", 5)
+        expected = (REFUSED, True) if self.manner == "abrupt" else (0, False)
+        assert (done.returncode, self.acknowledge()) == expected, done.stderr
         self.manner = manner
 
     def restart_without_timers(self):
@@ -127,7 +140,7 @@ class Clerk:
             self.crashes_begun += 1
             assert self.ask("/crash") is None
             self.crashes_over += 1
-            self.acknowledge()
+            assert self.acknowledge()
         else:
             self.restart(fault)
         self.await_payments()
@@ -189,7 +202,7 @@ def test_every_swap_is_booked_or_owed_through_restarts_and_faults(cluster, tmp_p
 
 
 @pytest.mark.parametrize("then", ["start", "start-stop-start"])
-def test_a_call_whose_timeout_falls_into_a_stop_is_owed_until_its_retry(cluster, tmp_path, then):
+def test_a_call_whose_timeout_falls_into_a_stop_is_spared_for_its_retry(cluster, tmp_path, then):
     c, python = cluster, "/usr/bin/python3"
     output(EXAMPLES / "python/make-root", tmp_path / "root")
     shutil.copy(CLERKS / "awaiter.py", tmp_path / "root")
@@ -203,7 +216,9 @@ def test_a_call_whose_timeout_falls_into_a_stop_is_owed_until_its_retry(cluster,
     for command in then.split("-"):
         keel(c, "vm", command, "vm")
         time.sleep(0.2)  # For the guest to take the outcome.
-    restart = start(c, "restart", "vm", "--up-after", 0, "--", "-c", "__import__('socket')"
-                    ".create_server(('', 8080)).accept()", program=python)
-    assert restart.returncode == 0, restart.stderr
+    assert refusal(c, "vm", program=python) == "undeclared"
+    wait_for(lambda: keel(c, "vm", "cp", "vm:/ledger", "-").stdout, "the retry")
+    acknowledge(c, "vm")
+    started(c, "restart", "vm", "--up-after", 0, "--", "-c", "__import__('socket')"
+            ".create_server(('', 8080)).accept()", program=python)
     assert exported_file(c, "vm", "/ledger", tmp_path / "export") == "1\n"

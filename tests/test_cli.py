@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import BUILD, CommandFailed, wait_for
 
 USAGE, REFUSED, NO_QUORUM, UNKNOWN, INTERRUPTED = 2, 3, 4, 5, 130
@@ -38,7 +39,7 @@ def failure(cluster, *arguments, **options):
 
 def test_a_vm_from_create_to_delete(steady_cluster):
     c = steady_cluster
-    created = c.keel("vm", "create", "life", program=SETTLE, memory="1G", disk=4)
+    created = c.keel("vm", "create", "life", *BETWEEN_REQUESTS, program=SETTLE, memory="1G", disk=4)
     assert (created["state"], created["protected"], created["memory_mib"]) == ("running", True, 1024)
     assert len({replica["rack"] for replica in created["replicas"]}) == 3
     assert text(c, "vm", "send", "life", "settle life 1") == "settled 1\n"
@@ -62,7 +63,7 @@ def test_a_vm_from_create_to_delete(steady_cluster):
 
 def test_a_restart_keeps_the_disk_the_stream_and_the_inbox(steady_cluster):
     c = steady_cluster
-    c.keel("vm", "create", "upgraded", program=PROBE, disk=1)
+    c.keel("vm", "create", "upgraded", program=PROBE, disk=1, safe_to_end="between-requests")
     for request in ("scribble 0 1 1 4096 7", "write 3 0 1", "swap 1 8 8"):
         c.send("upgraded", request)
     written = c.keel("vm", "send", "upgraded", "digest 0 1", number=1)["reply"]
@@ -101,7 +102,7 @@ def programs(tmp_path_factory):
 ])
 def test_a_bad_program_is_refused_and_harms_nothing(steady_cluster, programs, program, code, message):
     c = steady_cluster
-    c.keel("vm", "create", f"by-{program}", program=SETTLE)
+    c.keel("vm", "create", f"by-{program}", program=SETTLE, safe_to_end="between-requests")
     c.send(f"by-{program}", f"settle {program} 1")
     for verb, name in (("create", "bad"), ("restart", f"by-{program}")):
         failed = failure(c, "vm", verb, name, program=programs / program)

@@ -19,7 +19,7 @@ def c(steady_cluster):
 
 
 def create(cluster, vm, tmp_path, **options):
-    options = {"memory": 16, "disk": 64} | options
+    options = {"memory": 16, "disk": 64, "kind": "worker"} | options
     cluster.keel("vm", "create", vm, root=filer_root(tmp_path / "root"), program="/filer", **options)
 
 

@@ -5,8 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cashier import Cashier, root, swapped  # noqa: F401
+from declarations import BETWEEN_REQUESTS, WORKER
 from harness import wait_for
 from test_languages import SOURCES, output
+from test_owed_swaps import acknowledge
 from test_restart import REFUSED, keel
 
 MANNERS = pytest.mark.parametrize("manner", ["computes", "sleeps", "waits"])
@@ -25,14 +27,14 @@ def transferrer(tmp_path_factory):
 
 
 def begin_transfer(c, program, *arguments):
-    c.keel("vm", "create", "worker", "--program", program, "--", *arguments)
+    c.keel("vm", "create", "worker", "--program", program, *WORKER, "--", *arguments)
     assert c.send("worker", "transfer") == "accepted"
     wait_for(lambda: swapped(c), "the debit")
 
 
 def check_is_kept(c, vm):
     refused = keel(c, "vm", "delete", vm)
-    assert refused.returncode == REFUSED and "middle of a transfer" in refused.stderr
+    assert refused.returncode == REFUSED and "--accept-loss" in refused.stderr
 
 
 @MANNERS
@@ -47,20 +49,32 @@ def test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved(c, trans
 
 
 @MANNERS
-def test_a_worker_that_has_finished_its_transfer_is_deleted(c, transferrer, manner):
+def test_a_worker_that_has_finished_its_transfer_is_deleted_on_an_operators_word(c, transferrer, manner):
     begin_transfer(c, transferrer, 1, manner)
-    wait_for(lambda: keel(c, "vm", "delete", "worker").returncode == 0, "the delete")
+    c.wait_for_vm("worker", lambda vm: vm["swaps_answered"] == 2)
+    check_is_kept(c, "worker")
+    acknowledge(c, "worker")
+    c.keel("vm", "delete", "worker")
     assert swapped(c) == ["debit", "credit"]
 
 
+def test_a_worker_that_answers_only_after_its_transfer_is_deleted_between_requests(c):
+    c.create_vm("worker", "starter", safe_to_end="between-requests")
+    c.send("worker", "do pay=debit")
+    c.keel("vm", "delete", "worker")
+    assert swapped(c) == ["debit"]
+
+
 def test_a_service_is_kept_while_a_request_pauses_between_its_swaps(c, root):  # noqa: F811
-    till = Cashier(c).create(root)
+    till = Cashier(c).create(root, *BETWEEN_REQUESTS)
     with ThreadPoolExecutor() as pool:
         pool.submit(keel, c, "vm", "send", till.name, "", "--path", "/dawdle?alice")
         till.await_console("booked alice")
         check_is_kept(c, till.name)
         [request] = c.keel("vm", "requests", till.name)["requests"]
         c.keel("vm", "abandon", till.name, "--client", request["client"])
+    check_is_kept(c, till.name)  # Its handler runs on.
+    acknowledge(c, till.name)
     c.keel("vm", "delete", till.name)
 
 

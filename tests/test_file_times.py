@@ -21,7 +21,7 @@ def old_tree(top):
 def test_times_arrive_with_a_root_or_a_copy_and_come_out_again(c, tmp_path):  # noqa: F811
     root = filer_root(tmp_path / "root")
     old_tree(root / "first")
-    c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=64)
+    c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=64, kind="worker")
     old_tree(root / "later")
     c.keel("vm", "restart", "vm", root=root, program="/filer")
     c.keel("vm", "cp", old_tree(tmp_path / "copied"), "vm:/")

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from declarations import WORKER
 from harness import BUILD, CommandFailed, wait_for
 
 PYTHON = Path("/usr/bin/python3").resolve()
@@ -171,7 +172,7 @@ def test_redis_keeps_its_data_through_a_failover_and_a_restart(cluster, tmp_path
 def test_restarts_in_a_row_keep_every_root(cluster, tmp_path, stopped, options):
     root = install(tmp_path / "root", "/usr/bin/cat")
     shutil.copy(STARTER, root / "app")
-    cluster.keel("vm", "create", "vm", "--root", root, "--program", "/app")
+    cluster.keel("vm", "create", "vm", "--root", root, "--program", "/app", *WORKER)
     cluster.keel("vm", "stop", "vm")
     if not stopped:
         cluster.keel("vm", "start", "vm")
@@ -264,8 +265,8 @@ def test_mistakes_with_roots_are_refused(cluster, tmp_path):
     root = tmp_path / "root"
     root.mkdir()
     shutil.copy(STARTER, root / "app")
-    cluster.keel("vm", "create", "files", "--root", root, "--program", "/app")
-    cluster.keel("vm", "create", "raw", "--program", STARTER, "--disk", 16)
+    cluster.keel("vm", "create", "files", "--root", root, "--program", "/app", *WORKER)
+    cluster.keel("vm", "create", "raw", "--program", STARTER, "--disk", 16, *WORKER)
     for command, message in [
         (("create", "new", "--root", root, "--program", "/missing"), "/missing in the root: No such file"),
         (("create", "new", "--root", root, "--program", "app"), "a path among its files"),

@@ -13,7 +13,7 @@ BLOCKS_IN_A_MIB = 256
 @pytest.mark.no_stand_ins
 def test_the_old_program_keeps_its_sizes_and_the_next_has_the_new_ones_on_every_replica(cluster, tmp_path):
     c = cluster
-    c.create_vm("vm", guest="tenant", memory_mib=16, disk_mib=1, hosts=["h1", "h2", "h3"])
+    c.create_vm("vm", guest="tenant", memory_mib=16, disk_mib=1, hosts=["h1", "h2", "h3"], kind="worker")
     assert int(c.send("vm", "fill 40")) < 16
     total, old_last = c.send("vm", "sum"), c.send("vm", "mark 7")
     with pytest.raises(CommandFailed, match="shrink"):
@@ -52,7 +52,8 @@ def test_the_old_program_keeps_its_sizes_and_the_next_has_the_new_ones_on_every_
 def test_a_declaration_grows_a_vm_once(cluster, tmp_path):
     file = tmp_path / "vms.toml"
     for memory in (16, 64):
-        file.write_text(f'[[vm]]\nname = "vm"\nprogram = "{TENANT}"\nmemory = {memory}\ndisk = {memory}\n')
+        file.write_text(f'[[vm]]\nname = "vm"\nprogram = "{TENANT}"\nkind = "worker"\n'
+                        f'memory = {memory}\ndisk = {memory}\n')
         cluster.keel("apply", file, yes=True, watch=0)
     assert cluster.send("vm", "fill 40") == "40"
     assert cluster.send("vm", "mark 1") == str(64 * BLOCKS_IN_A_MIB - 1)

@@ -7,10 +7,11 @@ from contextlib import nullcontext
 
 import pytest
 
+from declarations import ON_EXIT
 from harness import wait_for
 from open_bugs import open_bug
 from test_languages import SOURCES, output
-from test_owed_swaps import keys_at_bank, owed
+from test_owed_swaps import keys_at_bank, owed, refusal
 from test_restart import keel
 from test_services import Service
 from test_waiting_work import stalled_bank
@@ -49,7 +50,10 @@ def check_books(service):
     listing = owed(c, service.name)["swaps"]
     unlisted = sum(swap.get("unlisted", 0) for swap in listing)
     listed = {swap["number"] for swap in listing if "number" in swap}
-    assert len(set(at_bank) - booked - listed) == unlisted and not booked & listed
+    if any(swap["program"] == "ended" for swap in listing):
+        assert len(listed) + unlisted == len(at_bank) and listed <= set(at_bank)
+    else:
+        assert len(set(at_bank) - booked - listed) == unlisted and not booked & listed
     return len(at_bank)
 
 
@@ -87,23 +91,36 @@ def test_posts_at_sigterm_are_kept_whether_or_not_the_grace_lasts(cluster, progr
     service = Service(cluster, program)
     service.ask(path="/term/8000")
     cluster.bank("behave", reply_ms=[300, 301])
-    restart(service, "--grace", grace)
+    restart(service, "--grace", grace, "--finish-within", 5)
     killed = "was killed" in keel(cluster, "vm", "logs", service.name).stdout
     made = check_books(service)
     assert (killed, made == 8000) == (grace < 60, grace == 60)
 
 
-# Those with None wait only for a moment, so the bank's speed decides whether they have the outcome.
-@pytest.mark.parametrize("kind, made, left", [
-    ("calm", 2, []), ("frozen", 2, [1]), ("single", 3, [2]), ("java", 3, [2]), ("edge", 2, None),
-    ("input", 2, None), ("nimble", 2, None), ("late", 2, None), ("tardy", 2, None), ("node", 2, [1]),
-    ("mute", 2, [1]), ("polled", 2, [1]), ("parting", 2, [1]), ("blocked", 2, [1])])
-def test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed(steady_cluster, program, kind, made, left):
-    service = Service(steady_cluster, program)
+def post_one(cluster, program, kind, *options):
+    service = Service(cluster, program, *options)
     service.ask(path=f"/{kind}/0")
-    restart(service)
+    cluster.wait_for_vm(service.name, lambda vm: vm["swaps_answered"] == 1)
+    return service
+
+
+@pytest.mark.parametrize("kind", ["calm", "frozen", "single", "java", "edge", "input", "nimble", "late", "tardy",
+                                  "node", "mute", "polled", "parting", "blocked"])
+def test_a_swap_that_is_posted_at_sigterm_is_owed(steady_cluster, program, kind):
+    service = post_one(steady_cluster, program, kind)
+    assert refusal(steady_cluster, service.name, program=program) == "undeclared"
+    restart(service, "--finish-within", 5)
+    made = 3 if kind in ("single", "java") else 2
     assert check_books(service) == made
-    assert left in (None, [swap["number"] for swap in owed(steady_cluster, service.name)["swaps"]])
+    assert [swap["number"] for swap in owed(steady_cluster, service.name)["swaps"]] == list(range(made))
+
+
+@pytest.mark.parametrize("kind", ["calm", "node", "mute", "polled", "parting", "blocked"])
+def test_or_booked_by_a_program_that_is_safe_to_end_on_its_exit(steady_cluster, program, kind):
+    """That is true only of the first. The others exit with 0 before they read, which Keel can see."""
+    service = post_one(steady_cluster, program, kind, *ON_EXIT)
+    restart(service)
+    assert (check_books(service), steady_cluster.vm(service.name)["held"]) == (2, kind != "calm")
 
 
 @pytest.mark.parametrize("bank", ["slow", "silent"])

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cashier import Cashier, root, swapped  # noqa: F401
+from declarations import ON_EXIT
 from test_owed_swaps import acknowledge, owed
 from test_restart import REFUSED, keel, start, started
 from test_waiting_work import stalled_bank
@@ -70,7 +71,7 @@ def test_a_repeated_restart_and_a_failover_skip_no_hold(c, root, tmp_path):  # n
     """While the second restart stores its program, the state has neither. The old program ends soon after."""
     till, later = Cashier(c), tmp_path / "cashier"
     later.write_bytes((root / "cashier").read_bytes() + b"\0")
-    started(c, "create", "till", "--memory", 128, "--http", 8080, "--env", "CLOSE_MS=5000",
+    started(c, "create", "till", "--memory", 128, "--http", 8080, "--env", "CLOSE_MS=5000", *ON_EXIT,
             program=root / "cashier")
     till.ask("/keep?alice")
     primary = c.wait_until_protected("till")["primary"]

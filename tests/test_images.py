@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS, WORKER
 from harness import BUILD, CommandFailed
 from test_apply import write_vms
 from test_files import fail_over
@@ -337,7 +338,8 @@ def variables(cluster, vm):
 
 def test_a_service_keeps_its_books_through_a_failover_and_a_new_image(cluster, service, tmp_path):
     first, second = service
-    cluster.keel("vm", "create", "shop", "--image", first, "--memory", 128, "--env", "SIZE=mine")
+    cluster.keel("vm", "create", "shop", "--image", first, "--memory", 128, "--env", "SIZE=mine",
+                 *BETWEEN_REQUESTS)
     assert variables(cluster, "shop") == {"COLOUR": "red", "SIZE": "mine", "OLD": "1"}
 
     def client(name):
@@ -372,7 +374,7 @@ def test_a_new_image_does_not_undo_what_the_operator_chose(cluster, layout, tmp_
     configure(layout, "--config.entrypoint=starter", "--config.exposedports=80")
     (tmp_path / "secret").write_text("hidden")
     cluster.keel("vm", "create", "vm", "--image", layout, "--http", 0, "--workdir", "/mine",
-                 "--secret", f"A={tmp_path}/secret", "--", "mine")
+                 "--secret", f"A={tmp_path}/secret", *WORKER, "--", "mine")
     with pytest.raises(CommandFailed, match="a command that is not its image's"):
         cluster.keel("vm", "restart", "vm", "--image", layout)
     cluster.keel("vm", "restart", "vm", "--image", layout, "--")
@@ -387,7 +389,8 @@ def test_a_new_image_does_not_undo_what_the_operator_chose(cluster, layout, tmp_
 
 def test_apply_rolls_out_an_image_and_then_finds_no_change(cluster, service, tmp_path):
     def apply(image, **keys):
-        file = write_vms(tmp_path, name="shop", image=str(image), memory=128, env={"SIZE": "mine"}, **keys)
+        file = write_vms(tmp_path, name="shop", image=str(image), memory=128, env={"SIZE": "mine"},
+                         safe_to_end="between-requests", **keys)
         cluster.keel("apply", file, "--yes", "--watch", 0)
         assert cluster.keel("apply", file, "--plan")["unchanged"] == 1
         return variables(cluster, "shop")

@@ -268,7 +268,7 @@ def test_a_page_that_changes_after_its_check_never_reaches_the_copy(start_cluste
 
 def test_a_review_lists_the_requests_that_a_copy_would_go_on_with_and_a_restart_drops_them(cluster, tmp_path):
     c = cluster
-    c.create_vm("original")
+    c.create_vm("original", safe_to_end="between-requests")
     c.dev("pause", "bank")
     with ThreadPoolExecutor() as pool:
         reply = pool.submit(put, c, "original", 1, "settle a paid")

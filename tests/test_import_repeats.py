@@ -24,7 +24,7 @@ class Site:
     def __init__(self, cluster, folder, service, bank=None):
         self.cluster, self.keel, self.service, self.bank = cluster, cluster.keel, service, bank
         self.export, self.audit = folder / "export", folder / "audit"
-        self.stream = cluster.create_vm("original")["id"]
+        self.stream = cluster.create_vm("original", safe_to_end="between-requests")["id"]
         self.pay("original", 1)
 
     def put(self, vm, number, timeout=30):

@@ -47,6 +47,7 @@ class Releases:
         return write_vms(self.folder, name="pay", count=len(VMS), root="root", program=java.PROGRAM,
                          args=java.arguments("Payments"), http=8080, health="/health", **waits,
                          memory=384, env=java.ENVIRONMENT | {"ROUND": str(number)},
+                         safe_to_end="between-requests",
                          secrets={"KEY" if flaw == "renames a secret" else "TOKEN": "token"})
 
 

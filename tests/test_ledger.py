@@ -81,7 +81,7 @@ def test_the_ledger_equals_the_banks_record_after_failovers_under_load(start_clu
 
 
 def test_the_ledger_recovers_from_its_disk_alone_when_its_program_is_replaced(cluster):
-    cluster.create_vm("ledger", guest="ledger", memory_mib=32, disk_mib=64)
+    cluster.create_vm("ledger", guest="ledger", memory_mib=32, disk_mib=64, safe_to_end="between-requests")
     with payers(cluster) as answers:
         for _ in range(5):
             wait_for_more(answers)

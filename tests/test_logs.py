@@ -46,7 +46,7 @@ def shipped(*folders):
 def test_no_line_is_lost_or_repeated_through_moves_failovers_and_restarts(cluster, tmp_path):
     c, seen = cluster, tmp_path / "seen"
     c.add_settings(f'[console]\ndir = "{tmp_path}/console"\nrepeat_s = 0\n')
-    c.create_vm("vm", guest="chatter", args=["old"], hosts=["h1", "h2", "h3"])
+    c.create_vm("vm", guest="chatter", args=["old"], hosts=["h1", "h2", "h3"], kind="worker")
     c.send("vm", "lines 5000")
     assert keel(c, "vm", "logs", "vm").stdout.splitlines() == lines("old", 5000)
     with following(c, "vm", seen) as follower:

@@ -140,7 +140,7 @@ def test_a_fault_at_each_step_of_a_move_leaves_one_copy_running(start_cluster, r
         source, second, third, destination = (host for host in cluster.hosts if host != controller)
         hosts = {"source": source, "destination": destination, "controller": controller}
         victim = hosts.get(role) or cluster.lease_leader()
-        cluster.create_vm(name, hosts=[source, second, third])
+        cluster.create_vm(name, hosts=[source, second, third], safe_to_end="between-requests")
         with Teller(cluster, name, via=[second, third], per_s=500) as teller:
             fault_ns = move_and_freeze_at(cluster, name, destination, step, victim)
             injected = cluster.dev(fault, victim)["fault"]

@@ -8,6 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import BUILD, CommandFailed, wait_for
 from harness.cluster import run
 from test_files import fail_over
@@ -73,7 +74,7 @@ def start(cluster, program):  # noqa: F811
 def test_each_outlet_has_its_own_stream_and_a_dead_one_holds_up_no_other(cluster, london, start):
     for host in cluster.hosts:
         london.tell(host)
-    service = start("--outlet", "london", "--outlet", "default")
+    service = start("--outlet", "london", "--outlet", "default", *BETWEEN_REQUESTS)
     assert service.swap(number=1, key="first", value="v") == MADE
     assert service.swap(number=1, key="first", value="v", outlet="/london") == MADE  # The same swap.
     assert service.swap(number=1, key="home", value="v", outlet="/default") == MADE
@@ -143,7 +144,7 @@ def test_an_outlet_is_trusted_only_by_its_own_authority(cluster, london, start):
 def test_a_copy_answers_for_its_originals_swaps_at_every_outlet(cluster, london, start, tmp_path):
     for host in cluster.hosts:
         london.tell(host)
-    service = start("--outlet", "default", "--outlet", "london")
+    service = start("--outlet", "default", "--outlet", "london", *BETWEEN_REQUESTS)
     assert service.swap(number=1, key="known", value="v", outlet="/london") == MADE
     london.stop()
     with ThreadPoolExecutor(1) as pool:
@@ -172,7 +173,7 @@ def test_a_copy_answers_for_its_originals_swaps_at_every_outlet(cluster, london,
 def test_a_copy_is_held_for_an_outlet_that_its_original_was_given_later(cluster, london, start, tmp_path):
     for host in cluster.hosts:
         london.tell(host)
-    service = start()
+    service = start(*BETWEEN_REQUESTS)
     cluster.keel("vm", "export", service.name, tmp_path / "export")
     service.restart("--outlet", "london")
     assert service.swap(number=1, key="k", value="v") == MADE

@@ -202,7 +202,7 @@ def test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_to
 def test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_restart(cluster, made):
     request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid"
     for vm in ("teller", "other"):
-        cluster.create_vm(vm, hosts=["h1", "h2", "h3"])
+        cluster.create_vm(vm, hosts=["h1", "h2", "h3"], safe_to_end="between-requests")
     assert once(cluster, "h1", *request)[0] == 200
     cluster.keel("vm", "delete", "teller")
     wait_for(lambda: all(len(cluster.get(f"/v1/hosts/{host}/report")["replicas"]) <= 1

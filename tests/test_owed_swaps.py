@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import wait_for
 from test_languages import GO, SOURCES, output
 from test_restart import REFUSED, keel, start, started
@@ -42,10 +43,10 @@ def keys_at_bank(c, vm):
             if entry["kind"] == "applied" and entry["stream"] == now["streams"][0]["stream"]]
 
 
-def check_books(c, vm, tmp_path, number_in, may_drop=0):
+def check_books(c, vm, tmp_path, number_in):
     """Every swap at the bank is in /ledger or on the owed list, and the bank has all that those have.
 
-    Up to `may_drop` of them may be listed only as read.
+    If an ended program is owed any, it is owed all. Gives the numbers that the list names.
     """
     keys = keys_at_bank(c, vm)
     lines = exported_file(c, vm, "/ledger", tmp_path / "export").split()
@@ -53,12 +54,13 @@ def check_books(c, vm, tmp_path, number_in, may_drop=0):
     assert len(booked) == len(lines)
     entries = owed(c, vm)["swaps"]
     listed = {swap["key"]: swap["number"] for swap in entries if "unlisted" not in swap}
+    counted = sum(swap.get("unlisted", 0) for swap in entries)
     at_bank = [listed.get(key) or number_in(key) for key in keys]
     missing = set(at_bank) - booked - set(listed.values())
-    read = {swap.get("number") for swap in c.keel("vm", "swaps", vm)["swaps"] if swap["program"] == "read"}
-    assert len(missing & read) <= may_drop
-    assert len(missing - read) == sum(swap.get("unlisted", 0) for swap in entries)
+    assert len(missing) <= counted
     assert sorted(booked | set(listed.values()) | missing) == sorted(at_bank)
+    if any(swap["program"] == "ended" for swap in entries):
+        assert len(listed) + counted == len(at_bank)
     return set(listed.values())
 
 
@@ -86,10 +88,14 @@ def summary(listing):
     return [(swap["program"], swap["number"], swap["outcome"], swap["value"]) for swap in listing["swaps"]]
 
 
-def test_a_restart_is_refused_until_the_running_programs_swaps_are_acknowledged(c, debtor):
-    start_owing(c, "running", debtor, 2)
+@pytest.mark.parametrize("declared, why, stopped", [
+    ((), "nothing says when it is safe to end", "undeclared"),
+    (BETWEEN_REQUESTS, "number 1 at default, 2 at default", "needs_start")], ids=["undeclared", "declared"])
+def test_a_restart_is_refused_until_the_running_programs_swaps_are_acknowledged(c, debtor, declared, why, stopped):
+    """The declaration is false of it, and Keel can see that."""
+    start_owing(c, "running", debtor, 2, *declared)
     refused = start(c, "restart", "running", "--up-after", 0, program=debtor)
-    assert refused.returncode != 0 and "number 1 at default, 2 at default" in refused.stderr
+    assert refused.returncode != 0 and why in refused.stderr
     seen = owed(c, "running")
     assert summary(seen) == [("present", 1, "made", "v1"), ("present", 2, "made", "v2")]
 
@@ -100,7 +106,7 @@ def test_a_restart_is_refused_until_the_running_programs_swaps_are_acknowledged(
     assert keel(c, "vm", "swaps", "running", "--acknowledge", left["through"] + 1).returncode != 0
     c.keel("vm", "move", "running")
     c.keel("vm", "stop", "running")
-    assert refusal(c, "running", program=debtor) == "needs_start"
+    assert refusal(c, "running", program=debtor) == stopped
     assert [swap["number"] for swap in owed(c, "running")["swaps"]] == [3]
 
     c.keel("vm", "start", "running")

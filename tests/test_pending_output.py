@@ -7,13 +7,14 @@ from contextlib import closing, contextmanager
 
 import pytest
 
-from cashier import Cashier, root  # noqa: F401
+from cashier import FINISHING, Cashier, root  # noqa: F401
+from declarations import BETWEEN_REQUESTS, ON_EXIT
 from harness import wait_for
 from https_receiver import Gate, Receiver, reconfigure, response
 from open_bugs import open_bug
 from test_apply import write_vms
 from test_calls import connect, dropping
-from test_owed_swaps import owed
+from test_owed_swaps import acknowledge, owed
 from test_restart import REFUSED, keel
 from test_waiting_work import stalled_bank
 
@@ -27,7 +28,7 @@ def add_vm_outlets(c, *names):
 
 
 class Payer(Cashier):
-    def __init__(self, c, folder, receiver, env):
+    def __init__(self, c, folder, receiver, env, *options):
         super().__init__(c)
         self.folder, self.receiver, self.env = folder, receiver, env
         self.answers = ()  # The methods that an HTTPS receiver answers even in a silence.
@@ -35,7 +36,7 @@ class Payer(Cashier):
         if self.outlet == "ledger":
             Cashier(c, "ledger").create(folder)
             add_vm_outlets(c, "ledger")
-        self.create(folder, "--outlet", self.outlet, *(f"--env={name}={env[name]}" for name in env))
+        self.create(folder, "--outlet", self.outlet, *(f"--env={name}={env[name]}" for name in env), *options)
 
     @contextmanager
     def silence(self):
@@ -76,9 +77,12 @@ def till(request, c, root, tmp_path_factory):  # noqa: F811
         yield Payer(c, root, receiver.add_outlets(), KINDS[request.param])
 
 
-def test_no_delete_prune_or_restart_drops_it_and_the_status_names_it(c, till, tmp_path):
-    with till.silence():
-        till.ask("/queue?alice")
+@pytest.mark.parametrize("path, reason", [("/queue", "undeclared"), ("/pay", "swaps_owed")])
+def test_no_delete_prune_or_restart_drops_it_and_the_status_names_it(c, till, tmp_path, path, reason):
+    if path == "/pay":
+        c.keel("vm", "set", "till", *BETWEEN_REQUESTS)
+    with ThreadPoolExecutor() as pool, till.silence():
+        asked = pool.submit(c.call, "PUT", f"/v1/vms/till/inbox/desk/1?path={path}?alice", timeout=120)
         till.await_output()
         answer = c.call("DELETE", "/v1/vms/till", patience=30)
         assert (answer.status, json.loads(answer.body).get("reason")) == (409, "output_pending")
@@ -86,13 +90,17 @@ def test_no_delete_prune_or_restart_drops_it_and_the_status_names_it(c, till, tm
         for command in (["vm", "delete", "till"], prune):
             refused = keel(c, *command)
             assert refused.returncode == REFUSED and "--accept-loss" in refused.stderr
-        assert till.refusal() == "swaps_owed"
+        assert till.refusal() == reason
         [pending] = c.vm("till")["pending_outputs"]
         assert (pending["outlet"], pending["open_swaps"] + pending["open_calls"]) == (till.outlet, 1)
         assert pending["awaited"]
         wait_for(lambda: any(one.get("vm") == "till" for one in c.keel("status")["problems"]), "the status")
         till.ask("/health")
     till.await_console("booked alice")
+    assert asked.result().status == 200
+    if path == "/queue":
+        assert keel(c, "vm", "delete", "till").returncode == REFUSED
+        acknowledge(c, "till")
     c.keel("vm", "delete", "till")
 
 
@@ -123,14 +131,19 @@ def test_the_review_of_a_copy_holds_it_back(c, till, tmp_path):
         ("alice", "in_doubt" if doubts else "made")]
 
 
-def test_the_grace_stands_still_for_it(till):
+@pytest.mark.parametrize("declared", [True, False])
+def test_a_program_that_waits_for_it_outlasts_its_grace(till, declared):
+    """Undeclared, it is not known to have finished, so the next one waits."""
+    if declared:
+        till.c.keel("vm", "set", "till", *ON_EXIT)
     for name in ("alice", "bob"):
         till.ask(f"/keep?{name}")
     with ThreadPoolExecutor() as pool, till.silence():
         restart = pool.submit(till.restart, "--grace", 3, "--timeout", 90)
         till.await_output()
-        time.sleep(10)  # The grace, and the 5 s for which a program that is owed outcomes is spared.
-    assert (restart.result().returncode, till.booked()) == (0, ["alice", "bob"])
+        time.sleep(10)
+    assert (restart.result().returncode, till.booked()) == (0 if declared else REFUSED, ["alice", "bob"])
+    assert [swap["value"] for swap in owed(till.c, "till")["swaps"]] == ([] if declared else ["alice", "bob"])
 
 
 def test_a_rollout_does_not_blame_its_release_for_it(c, till, tmp_path):
@@ -144,25 +157,24 @@ def test_a_rollout_does_not_blame_its_release_for_it(c, till, tmp_path):
 @pytest.fixture
 def poller(c, root, tmp_path_factory):  # noqa: F811
     with Receiver(c, tmp_path_factory.mktemp("receiver")) as receiver:
-        yield lambda **env: Payer(c, root, receiver.add_outlets(), KINDS["keyed call"] | env)
+        yield lambda *options, **env: Payer(c, root, receiver.add_outlets(), KINDS["keyed call"] | env, *options)
 
 
 @pytest.mark.parametrize("answers", [(), ("GET",)], ids=["timed out", "answered"])
-def test_reads_beside_a_payment_do_not_use_up_the_grace(poller, answers):
+def test_reads_beside_a_payment_do_not_get_it_killed(poller, answers):
     payer = poller(POLL_MS="300")
     payer.answers = answers
-    test_the_grace_stands_still_for_it(payer)
+    test_a_program_that_waits_for_it_outlasts_its_grace(payer, declared=True)
 
 
-@open_bug("a poll that is never answered keeps a program that ignores SIGTERM from being killed")
 def test_an_unanswered_poll_does_not_stop_the_grace(poller):
-    till = poller(POLL_MS="600000", STUBBORN="1")
+    till = poller(*BETWEEN_REQUESTS, POLL_MS="600000", STUBBORN="1")
     with till.silence():
         assert till.restart("--grace", 1, "--up-after", 0, "--timeout", 15).returncode == 0
 
 
 def test_a_long_poll_does_not_stop_the_grace(poller):
-    till, held = poller(POLL_MS="600000", STUBBORN="1"), []
+    till, held = poller(*BETWEEN_REQUESTS, POLL_MS="600000", STUBBORN="1"), []
 
     def hold(request):
         held.append(request)
@@ -174,15 +186,16 @@ def test_a_long_poll_does_not_stop_the_grace(poller):
     assert till.restart("--grace", 1, "--up-after", 0, "--timeout", 15).returncode == 0
 
 
-def test_the_grace_stands_still_for_a_read_on_which_a_confirmed_payment_waits(poller):
-    till = poller()
+@pytest.mark.parametrize("declared, code", [(ON_EXIT, 0), ((), REFUSED)], ids=["declared", "undeclared"])
+def test_a_read_on_which_a_confirmed_payment_waits_outlasts_the_grace(poller, declared, code):
+    till = poller(*declared)
     with ThreadPoolExecutor() as pool, till.silence():
         till.ask("/check?alice")
         till.await_output()
         restart = pool.submit(till.restart, "--grace", 3, "--up-after", 0, "--timeout", 90)
         till.await_console("closing")
         time.sleep(4)
-    assert (restart.result().returncode, till.booked()) == (0, ["alice"])
+    assert (restart.result().returncode, till.booked()) == (code, ["alice"])
 
 
 def test_a_slow_bank_does_not_excuse_a_release_that_answers_badly(c, root, tmp_path):  # noqa: F811
@@ -198,8 +211,8 @@ def test_a_slow_bank_does_not_excuse_a_release_that_answers_badly(c, root, tmp_p
     assert (rollout.result().returncode, c.vm("till")["program"]["env"]) == (REFUSED, {})
 
 
-def test_a_later_silence_does_not_use_up_the_grace(c, root):  # noqa: F811
-    till = Cashier(c).create(root)
+def test_a_slow_bank_does_not_get_a_closing_program_killed(c, root):  # noqa: F811
+    till = Cashier(c).create(root, *ON_EXIT)
     names = ["alice", "bob", "carol"]
     for name in names:
         till.ask(f"/keep?{name}")
@@ -210,7 +223,7 @@ def test_a_later_silence_does_not_use_up_the_grace(c, root):  # noqa: F811
 
 @pytest.mark.apart
 def test_closing_swaps_are_not_held_back(c, root):  # noqa: F811
-    till = Cashier(c).create(root, "--env", "CLOSE_MS=950")
+    till = Cashier(c).create(root, "--env", "CLOSE_MS=950", *FINISHING)
     till.ask("/pay?alice")
     till.ask("/keep?bob")
     assert till.restart().returncode == 0
@@ -219,7 +232,7 @@ def test_closing_swaps_are_not_held_back(c, root):  # noqa: F811
 
 def test_vms_that_call_each_other_as_they_close_end_in_turn(c, root):  # noqa: F811
     add_vm_outlets(c, "east", "west")
-    tills = [Cashier(c, name).create(root, "--outlet", other, "--env", f"OUTLET={other}")
+    tills = [Cashier(c, name).create(root, "--outlet", other, "--env", f"OUTLET={other}", *ON_EXIT)
              for name, other in (("east", "west"), ("west", "east"))]
     names = [f"payment-{n}" for n in range(50)]
     for one in tills:
@@ -233,7 +246,7 @@ def test_vms_that_call_each_other_as_they_close_end_in_turn(c, root):  # noqa: F
 
 def test_a_restart_lets_in_the_call_back_for_which_a_request_waits(c, root):  # noqa: F811
     add_vm_outlets(c, "till", "ledger")
-    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
+    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger", *BETWEEN_REQUESTS)
     Cashier(c, "ledger").create(root, "--outlet", "till", "--env", "OUTLET=till", "--env", "CALLS_BACK=1")
     c.keel("vm", "stop", "ledger")
     with ThreadPoolExecutor() as pool:
@@ -249,16 +262,16 @@ def test_a_restart_lets_in_the_call_back_for_which_a_request_waits(c, root):  # 
 @open_bug("a restart waits for ever for a callee that calls back a program whose port is closed")
 def test_a_call_back_to_a_program_that_has_closed_its_port_does_not_hang_its_restart(c, root):  # noqa: F811
     add_vm_outlets(c, "till", "ledger")
-    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
+    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger", *ON_EXIT)
     Cashier(c, "ledger").create(root, "--outlet", "till", "--env", "OUTLET=till", "--env", "CALLS_BACK=1")
     till.ask("/keep?alice")
     assert till.restart("--up-after", 0, "--grace", 1, "--timeout", 15).returncode != UNKNOWN
 
 
-def test_the_grace_stands_still_for_a_slow_callee_that_also_calls_this_vm(c, root):  # noqa: F811
+def test_a_slow_callee_that_also_calls_this_vm_does_not_get_it_killed(c, root):  # noqa: F811
     add_vm_outlets(c, "till", "ledger")
-    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger")
-    # It takes longer than the grace, and the 5 s for which a program that is owed outcomes is spared.
+    till = Cashier(c).create(root, "--outlet", "ledger", "--env", "OUTLET=ledger", *ON_EXIT)
+    # It takes far longer than the grace.
     Cashier(c, "ledger").create(root, "--outlet", "till", "--env=OUTLET=till", "--env=POLL_MS=600000",
                                 "--env=CREDIT_MS=9000")
     till.ask("/keep?alice")

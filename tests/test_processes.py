@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import java, wait_for
 from test_files import console, fail_over, install
 from test_images import tool
@@ -138,7 +139,7 @@ def test_a_script_with_pipelines_prints_what_it_would_on_linux(tmp_path):
 @pytest.mark.parametrize("fill", [gunicorn, nginx, tomcat])
 def test_a_service_keeps_its_books_through_a_move_a_crash_and_a_restart(cluster, tmp_path, fill):
     c, image, confirmed = cluster, make_image(fill, tmp_path), []
-    c.keel("vm", "create", "shop", image=image, memory=384, start_within=300, timeout=110)
+    c.keel("vm", "create", "shop", *BETWEEN_REQUESTS, image=image, memory=384, start_within=300, timeout=110)
 
     def ask(path, client="auditor"):
         answer = c.call("PUT", f"/v1/vms/shop/inbox/{client}/{next(c.numbers)}?path={path}", timeout=120)

@@ -33,7 +33,7 @@ def test_a_restart_is_recognised_after_many_later_ones(c):  # noqa: F811
         target = f"/v1/vms/vm/restart?request={number}&up_after_ms=0&grace_ms=0&argv=say%3D{number}%00"
         assert c.call("POST", target, STARTER.read_bytes(), patience=30).status == 200
 
-    c.create_vm("vm", guest="starter")
+    c.create_vm("vm", guest="starter", kind="worker")
     for number in range(70):
         restart(number)
     c.keel("vm", "move", "vm")

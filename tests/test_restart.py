@@ -15,6 +15,7 @@ from urllib.parse import urlencode
 import pytest
 from keel_client import Abandoned, Client
 
+from declarations import BETWEEN_REQUESTS, WORKER
 from harness import BUILD, wait_for
 
 REFUSED = 3
@@ -73,7 +74,7 @@ def repeating(step, threads=1):
 ])
 def test_a_program_that_is_never_up_fails_and_the_old_one_goes_on(steady_cluster, name, steps, why):
     c = steady_cluster
-    started(c, "create", name, "--memory", 128, "--disk", 48, "--", "write=5", "say=old")
+    started(c, "create", name, *WORKER, "--memory", 128, "--disk", 48, "--", "write=5", "say=old")
     for tries in range(1, 11 if name == "early" else 3):
         assert c.send(name, "count") == str(2 * tries - 1)
         failed = start(c, "restart", name, "--", *steps)
@@ -86,13 +87,13 @@ def test_a_program_that_is_never_up_fails_and_the_old_one_goes_on(steady_cluster
     for tries in range(10 if name == "early" else 1):
         failed = start(c, "create", f"{name}-{tries}", "--memory", 128, "--", *steps)
         assert failed.returncode == REFUSED and why in failed.stderr
-        c.keel("vm", "delete", f"{name}-{tries}")
+        c.keel("vm", "delete", f"{name}-{tries}", accept_loss=name != "early")  # The others have paid.
 
 
 @pytest.mark.parametrize("name, fill", [("little", 1), ("much", 100)])
 def test_what_a_program_does_as_it_starts_takes_effect_once(steady_cluster, name, fill):
     c = steady_cluster
-    started(c, "create", name, "--memory", 128, "--disk", 1)
+    started(c, "create", name, *WORKER, "--memory", 128, "--disk", 1)
     started(c, "restart", name, "--", f"swap={name}-1", "say=one", f"fill={fill}", "write=7",
             f"swap={name}-2", "say=two")
     assert c.send(name, "block") == "7"
@@ -102,10 +103,10 @@ def test_what_a_program_does_as_it_starts_takes_effect_once(steady_cluster, name
 
 def test_programs_that_never_wait_are_up_too(steady_cluster):
     c = steady_cluster
-    started(c, "create", "busy", "--up-after", 0.3, "--", "spin")
+    started(c, "create", "busy", *WORKER, "--up-after", 0.3, "--", "spin")
     started(c, "restart", "busy", "--up-after", 0.3, "--", "say=again", "spin")
     assert (c.vm("busy")["state"], keel(c, "vm", "logs", "busy").stdout) == ("running", "again\n")
-    started(c, "restart", "busy", "--", "swap=job", "exit=0")
+    started(c, "restart", "busy", "--kind", "job", "--", "pay=job", "exit=0")
     assert c.wait_for_vm("busy", lambda vm: vm["swaps_answered"] == 1)["exit"] == {"code": 0, "signal": 0}
     assert start(c, "restart", "busy", "--", "exit=1").returncode == REFUSED
     started(c, "restart", "busy", "--")
@@ -114,7 +115,7 @@ def test_programs_that_never_wait_are_up_too(steady_cluster):
 
 def test_a_restart_under_load_fails_no_request(cluster):
     cluster.bank("behave", reply_ms=[20, 20])
-    cluster.create_vm("teller")
+    cluster.create_vm("teller", safe_to_end="between-requests")
 
     def settle(thread, turn):
         answer = cluster.call("PUT", f"/v1/vms/teller/inbox/c{thread}/{turn}",
@@ -130,7 +131,7 @@ def test_a_restart_under_load_fails_no_request(cluster):
 
 def test_a_request_that_cannot_finish_is_abandoned(steady_cluster, tmp_path):
     c = steady_cluster
-    started(c, "create", "stuck")
+    started(c, "create", "stuck", *WORKER)
     with ThreadPoolExecutor() as pool:
         first = pool.submit(c.call, "PUT", "/v1/vms/stuck/inbox/me/1", b"hang", patience=30)
         c.wait_for_vm("stuck", lambda vm: vm["open_requests"] == 1)
@@ -154,7 +155,7 @@ def test_a_request_that_cannot_finish_is_abandoned(steady_cluster, tmp_path):
 
 def test_arguments_are_kept_unless_replaced_and_are_shown(steady_cluster):
     c = steady_cluster
-    started(c, "create", "kept", "--", "one", "two words", b"caf\xe9\x1b")
+    started(c, "create", "kept", *WORKER, "--", "one", "two words", b"caf\xe9\x1b")
     c.keel("vm", "move", "kept")
     started(c, "restart", "kept")
     answer = c.call("POST", "/v1/vms/kept/restart?program=starter", STARTER.read_bytes(), patience=30)
@@ -167,7 +168,7 @@ def test_arguments_are_kept_unless_replaced_and_are_shown(steady_cluster):
                                        "outlets": ["default"], "restart": "never", "restarts": 0,
                                        "release": 1, "previous": None, "kept": True,
                                        "secrets": [], "outgrown": False, "health": None, "root": None,
-                                       "kind": None, "run": None, "not_run": False, "reconciles": False}
+                                       "kind": "worker", "run": None, "not_run": False, "reconciles": False}
     shown = keel(c, "vm", "show", "kept").stdout
     assert f"starter, sha256 {digest}" in shown and r"one 'two words' $'caf\xe9\x1b'" in shown
     started(c, "restart", "kept", "--")
@@ -185,9 +186,9 @@ def test_arguments_arrive_as_given(steady_cluster, name, arguments):
     c = steady_cluster
     started(c, "create", name, "--", *arguments)
     assert c.send(name, "arguments") == hash_of(arguments)
-    started(c, "restart", name, "--", "other")
+    started(c, "restart", name, "--kill", "--", "other")
     for given in (["--", *arguments], []):
-        started(c, "restart", name, *given)
+        started(c, "restart", name, "--kill", *given)
         assert c.send(name, "arguments") == hash_of(arguments)
 
 
@@ -197,7 +198,7 @@ def test_the_args_parameter_takes_all_that_the_limit_allows_through_any_host(ste
     c.create_vm("query", "starter", args=arguments)
     for host in c.hosts:
         def restart(arguments):
-            target = "/v1/vms/query/restart?" + urlencode({"args": json.dumps(arguments)})
+            target = "/v1/vms/query/restart?" + urlencode({"kill": "true", "args": json.dumps(arguments)})
             return c.call("POST", target, STARTER.read_bytes(), via=[host], patience=30).status
         assert (restart(arguments), restart([*arguments, ""])) == (200, 413)
         assert c.send("query", "arguments") == hash_of(arguments)
@@ -205,7 +206,7 @@ def test_the_args_parameter_takes_all_that_the_limit_allows_through_any_host(ste
 
 def test_calls_for_the_primary_follow_a_vm_that_keeps_moving(steady_cluster):
     c = steady_cluster
-    started(c, "create", "mover")
+    started(c, "create", "mover", *BETWEEN_REQUESTS)
     with repeating(lambda *_: c.keel("vm", "move", "mover")) as moves:
         restarts = 0
         while len(moves) < 25:
@@ -217,7 +218,7 @@ def test_calls_for_the_primary_follow_a_vm_that_keeps_moving(steady_cluster):
 
 
 def test_a_restart_outlives_its_primary_and_a_repeat_does_nothing(cluster):
-    cluster.create_vm("vm", "starter", hosts=["h1", "h2", "h3"])
+    cluster.create_vm("vm", "starter", hosts=["h1", "h2", "h3"], kind="worker")
     target = "/v1/vms/vm/restart?" + urlencode({"request": "r", "args": '["swap=once", "sleep=1500"]'})
 
     def restart():

@@ -7,15 +7,15 @@ from pathlib import Path
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS, ON_EXIT, WORKER
 from test_languages import GO, SOURCES, output
-from test_owed_swaps import acknowledge, check_books, refusal
+from test_owed_swaps import acknowledge, check_books, owed, refusal
 from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
 from test_restart_releases import releases
 from test_services import exported_journal, parsed, start_example
 from test_waiting_work import stalled_bank
-from upgrade.test_rolling import exported_file
 
-CLOSING = ["--disk", 1, "--", "save-on-term", "swap-on-term"]
+CLOSING = ["--disk", 1, *ON_EXIT, "--", "save-on-term", "swap-on-term"]
 
 
 @pytest.fixture
@@ -30,7 +30,7 @@ def put(c, vm, number, text):
 @pytest.mark.parametrize("grace", [30, 0])
 def test_what_a_quiet_program_has_written_outlives_it(c, grace):
     vm = f"quiet-{grace}"
-    started(c, "create", vm, "--disk", "1")
+    started(c, "create", vm, *WORKER, "--disk", "1")
     # Reading it back would commit it, so only time can show that it has been written.
     c.send(vm, "then note=7")
     time.sleep(2)
@@ -39,14 +39,14 @@ def test_what_a_quiet_program_has_written_outlives_it(c, grace):
 
 
 def test_what_a_program_writes_in_its_grace_outlives_it(c):
-    started(c, "create", "lingers", "--disk", 1, "--", "save-on-term", "stay-on-term")
+    started(c, "create", "lingers", *WORKER, "--disk", 1, "--", "save-on-term", "stay-on-term")
     c.send("lingers", "count")
     started(c, "restart", "lingers", "--grace", 3, "--")
     assert c.send("lingers", "block") == "1"
 
 
 def test_a_restart_leaves_a_program_that_waits_for_the_bank(c):
-    c.create_vm("teller")
+    c.create_vm("teller", safe_to_end="between-requests")
     with ThreadPoolExecutor() as pool:
         with stalled_bank(c):
             paid = pool.submit(put, c, "teller", 1, "settle k v")
@@ -63,51 +63,52 @@ def slow_bank(c):
     c.bank("behave", reply_ms=[0, 0])
 
 
-def start_payer(c, vm, manner, tmp_path):
+def start_payer(c, vm, manner, tmp_path, *options):
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
+    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, *options,
+            program="/payer")
     assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{manner}", patience=30).status == 200
 
 
-def unbooked(c, vm, tmp_path):
+def listed(c, vm, tmp_path):
     """The numbers on the owed list, which must have all that the payer has not booked."""
-    # These give calls up, or exit with 0 amid their work, so each worker may have dropped a response.
-    is_hasty = vm in ("forgetful", "lapsed", "reconciles", "unhurried", "unheeding", "busycancelling",
-                      "busypersistent", "busylingering")
-    # A key has its number after the time.
-    return check_books(c, vm, tmp_path, lambda key: int(key[19:]), may_drop=8 if is_hasty else 0)
+    return check_books(c, vm, tmp_path, lambda key: int(key[19:]))  # A key has its number after the time.
 
 
 @pytest.mark.parametrize("manner", [
     "", "graceful", "cancelling", "impatient", "hesitant", "persistent", "lingering"])
-def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
+def test_a_service_that_always_has_a_swap_open_is_ended_only_when_told(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
     start_payer(c, vm, manner, tmp_path)
     c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 20)
-    assert refusal(c, vm, program="/payer") == "swaps_owed"  # It could be amid a transfer at any moment.
-    restart = start(c, "restart", vm, "--finish-within", 0.5, program="/payer")
-    assert bool(unbooked(c, vm, tmp_path)) == c.vm(vm)["held"] == (restart.returncode != 0)
-    assert restart.returncode == 0 or manner != "graceful"
+    assert refusal(c, vm, program="/payer") == "undeclared"  # It could be amid a transfer at any moment.
+    assert refusal(c, vm, "--finish-within", 0.5, program="/payer") == "held"
+    assert listed(c, vm, tmp_path) and c.vm(vm)["held"]
     assert "was killed" not in keel(c, "vm", "logs", vm).stdout
 
 
+def test_one_that_finishes_its_work_at_sigterm_is_restarted_with_true_books(c, slow_bank, tmp_path):
+    start_payer(c, "graceful", "graceful", tmp_path, *ON_EXIT)
+    c.wait_for_vm("graceful", lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", "graceful", program="/payer")
+    assert not listed(c, "graceful", tmp_path)
+
+
 def test_one_that_ignores_sigterm_is_killed_with_true_books(c, slow_bank, tmp_path):
-    """Go parks a thread that has read as an exiting JVM does, so the list may have booked swaps."""
     start_payer(c, "stubborn", "stubborn", tmp_path)
     c.wait_for_vm("stubborn", lambda now: now["swaps_issued"] > 20)
-    restart = start(c, "restart", "stubborn", "--grace", 2, "--finish-within", 5, program="/payer")
-    assert bool(unbooked(c, "stubborn", tmp_path)) == c.vm("stubborn")["held"] == (restart.returncode != 0)
-    books = exported_file(c, "stubborn", "/ledger", tmp_path / "export")
-    assert len(books.split()) == c.vm("stubborn")["swaps_issued"]
+    assert refusal(c, "stubborn", "--grace", 2, "--finish-within", 5, program="/payer") == "held"
+    assert listed(c, "stubborn", tmp_path)
     assert "was killed" in keel(c, "vm", "logs", "stubborn").stdout
 
 
 @pytest.mark.parametrize("manner", ["unheeding", "unhurried"])
 def test_a_service_that_exits_with_calls_in_flight_holds_its_successor(c, slow_bank, manner, tmp_path):
-    start_payer(c, manner, manner, tmp_path)
+    """It exits with 0, but the declaration is false of it, and Keel can see that."""
+    start_payer(c, manner, manner, tmp_path, *ON_EXIT)
     c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
-    assert refusal(c, manner, "--finish-within", 0.5, program="/payer") == "held"
-    assert unbooked(c, manner, tmp_path)
+    assert refusal(c, manner, program="/payer") == "held"
+    assert listed(c, manner, tmp_path)
     acknowledge(c, manner)
     c.wait_for_vm(manner, lambda now: now["state"] == "running" and now["program"]["up"])
 
@@ -118,26 +119,28 @@ def test_a_service_that_is_owed_an_outcome_is_ended_only_when_told(c, slow_bank,
         c.bank("behave", reply_ms=[700, 701])
     start_payer(c, manner, manner, tmp_path)
     c.wait_for_vm(manner, lambda now: now["swaps_answered"] > 1)
-    assert refusal(c, manner, program="/payer") == "swaps_owed"
+    assert refusal(c, manner, program="/payer") == "undeclared"
+    c.keel("vm", "set", manner, *BETWEEN_REQUESTS)  # That is false of it, and Keel can see so.
+    assert refusal(c, manner, program="/payer") in ("swaps_owed", "stray")
     assert refusal(c, manner, "--finish-within", 0.5, program="/payer") == "held"
-    assert unbooked(c, manner, tmp_path)
+    assert listed(c, manner, tmp_path)
 
 
 def test_a_service_that_never_reads_its_outcomes_is_restarted_if_it_reconciles(c, slow_bank, tmp_path):
     start_payer(c, "reconciles", "lapsed", tmp_path)
     c.wait_for_vm("reconciles", lambda now: now["swaps_issued"] > 20)
     started(c, "restart", "reconciles", "--reconciles", program="/payer")
-    assert unbooked(c, "reconciles", tmp_path)
+    assert listed(c, "reconciles", tmp_path)
 
 
 def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, slow_bank, tmp_path):
-    start_payer(c, "gave-up", "once", tmp_path)
+    start_payer(c, "gave-up", "once", tmp_path, *BETWEEN_REQUESTS)  # False of it, as Keel can see.
     c.wait_for_vm("gave-up", lambda now: now["swaps_answered"] == 1)
     c.keel("vm", "stop", "gave-up")
     for _ in range(2):
         assert refusal(c, "gave-up", program="/payer") == "needs_start"
         c.keel("vm", "move", "gave-up")
-    assert unbooked(c, "gave-up", tmp_path) == {1}
+    assert listed(c, "gave-up", tmp_path) == {1}
     acknowledge(c, "gave-up")
     c.keel("vm", "start", "gave-up")
     started(c, "restart", "gave-up", program="/payer")
@@ -145,7 +148,7 @@ def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, 
 
 def test_a_caller_that_is_away_is_known_if_its_vm_is_stopped_during_a_failover(cluster, tmp_path):
     cluster.bank("behave", reply_ms=[700, 701])
-    start_payer(cluster, "away", "away", tmp_path)
+    start_payer(cluster, "away", "away", tmp_path, *BETWEEN_REQUESTS)  # False of it, as Keel can see.
     primary = cluster.wait_until_protected("away")["primary"]
     cluster.dev("kill", primary)
     cluster.keel("vm", "stop", "away")
@@ -156,21 +159,27 @@ def test_a_caller_that_is_away_is_known_if_its_vm_is_stopped_during_a_failover(c
 def test_a_killed_program_leaves_no_robust_mutex_locked(c, end, tmp_path):
     vm = "locks-" + end.replace("=", "-")
     shutil.copy(STARTER, tmp_path / "app")
-    started(c, "create", vm, "--root", tmp_path, "--disk", 32, "--", "lock", "ignore-term", program="/app")
+    started(c, "create", vm, "--root", tmp_path, "--disk", 32, *WORKER, "--", "lock", "ignore-term",
+            program="/app")
     if end == "outgrow":
         put(c, vm, 1, "do outgrow")
     started(c, "restart", vm, "--up-after", 0, *([] if end == "outgrow" else [f"--{end}"]), program="/app")
     assert c.send(vm, "count") == "1"
 
 
-def test_a_program_with_the_devices_that_always_has_a_swap_open_is_restarted(c, slow_bank):
-    started(c, "create", "swapper")
+def test_a_program_with_the_devices_that_always_has_a_swap_open_is_ended_only_when_told(c, slow_bank):
+    started(c, "create", "swapper", *WORKER)
     c.send("swapper", "then keep-swapping")
     c.wait_for_vm("swapper", lambda now: now["swaps_issued"] > 20)
-    started(c, "restart", "swapper")
+    assert refusal(c, "swapper", program=STARTER) == "undeclared"
+    assert refusal(c, "swapper", "--finish-within", 0.5, program=STARTER) == "held"
+    made = c.wait_for_vm("swapper", lambda now: now["swaps_answered"] == now["swaps_issued"])["swaps_issued"]
+    assert sum(swap.get("unlisted", 1) for swap in owed(c, "swapper")["swaps"]) == made
+    acknowledge(c, "swapper")
+    assert c.send("swapper", "count") == "1"
 
 
-def test_the_grace_does_not_run_out_while_the_bank_is_silent(c):
+def test_a_program_that_finishes_at_sigterm_outlasts_its_grace_while_the_bank_is_silent(c):
     started(c, "create", "closer", *CLOSING)
     c.send("closer", "count")
     with ThreadPoolExecutor() as pool:
@@ -190,8 +199,7 @@ def test_a_slow_bank_does_not_prolong_the_grace_for_ever(cluster, tmp_path):
     assert cluster.call("PUT", "/v1/vms/hangs/inbox/desk/1?path=/pay?stubborn").status == 200
     cluster.wait_for_vm("hangs", lambda now: now["swaps_issued"] > 0)
     started(cluster, "restart", "hangs", "--grace", 3, "--timeout", 40, "--reconciles", program="/payer")
-    books = exported_file(cluster, "hangs", "/ledger", tmp_path / "export")
-    assert len(books.split()) == cluster.vm("hangs")["swaps_issued"]
+    assert listed(cluster, "hangs", tmp_path)
 
 
 @pytest.mark.parametrize("language", ["go", "rust", "cpp", "python"])
@@ -210,7 +218,7 @@ def test_an_example_records_a_credit_that_was_made_after_it_ended(c, language, t
 
 @pytest.mark.parametrize("vm, steps", [("swaps", ["swap-on-term"]), ("stays", ["stay-on-term"])])
 def test_a_stopped_program_that_cannot_end_by_itself_is_left_as_it_is(c, vm, steps):
-    started(c, "create", vm, "--disk", 1, "--", "save-on-term", *steps)
+    started(c, "create", vm, *WORKER, "--disk", 1, "--", "save-on-term", *steps)
     c.send(vm, "count")
     c.keel("vm", "stop", vm)
     assert refusal(c, vm, "--grace", 1, program=STARTER) == "needs_start"
@@ -293,7 +301,7 @@ def test_time_for_which_its_hosts_hold_a_program_back_does_not_make_it_up(start_
 
 def test_a_rehearsal_that_the_old_programs_writes_outrun_does_not_pass(start_cluster):
     cluster = start_cluster(stand_ins=True)
-    started(cluster, "create", "writer", "--disk", 272)
+    started(cluster, "create", "writer", *BETWEEN_REQUESTS, "--disk", 272)
     with ThreadPoolExecutor() as pool:
         restart = pool.submit(start, cluster, "restart", "writer", "--http", 8080, "--start-within", 8,
                               "--", "sleep=60000")
@@ -305,14 +313,14 @@ def test_a_rehearsal_that_the_old_programs_writes_outrun_does_not_pass(start_clu
 
 def test_a_restart_that_changes_nothing_makes_no_release(c, tmp_path):
     shutil.copy(STARTER, tmp_path / "app")
-    started(c, "create", "same", "--root", tmp_path, "--disk", 32, program="/app")
+    started(c, "create", "same", "--root", tmp_path, "--disk", 32, *WORKER, program="/app")
     for options in ([], ["--outlet", "default"]):
         started(c, "restart", "same", *options, program="/app")
         assert releases(c, "same") == (1, None)
 
 
 def test_going_back_to_the_present_release_is_remembered(c):
-    started(c, "create", "back", "--env", "V=1")
+    started(c, "create", "back", *WORKER, "--env", "V=1")
     for value in (2, 3):
         assert c.call("POST", "/v1/vms/back/restart?back=1&request=incident", patience=30).status == 200
         assert c.send("back", "variable V") == str(value - 1)
@@ -320,7 +328,7 @@ def test_going_back_to_the_present_release_is_remembered(c):
 
 
 def test_a_service_that_swaps_and_then_fails_does_not_pass_its_rehearsal(c):
-    started(c, "create", "rehearsed")
+    started(c, "create", "rehearsed", *BETWEEN_REQUESTS)
     c.send("rehearsed", "count")
     failed = start(c, "restart", "rehearsed", "--http", 8080, "--", "swap=hello", "sleep=300", "exit=1")
     assert failed.returncode == REFUSED and "made up the outcomes" in failed.stderr
@@ -343,7 +351,7 @@ def test_a_program_can_read_how_much_memory_it_uses(c):
 
 def test_a_replaced_secret_stays_hidden_and_leaves_with_its_release(c, tmp_path):
     (tmp_path / "old").write_text("first-hunter2")
-    started(c, "create", "vault", "--secret", f"TOKEN={tmp_path}/old")
+    started(c, "create", "vault", *WORKER, "--secret", f"TOKEN={tmp_path}/old")
     failed = start(c, "restart", "vault", "--unset-env", "TOKEN", "--", "say=first-hunter2", "abort")
     assert "********" in failed.stderr and "hunter2" not in failed.stderr
     for release in (2, 3):
@@ -383,8 +391,8 @@ def test_the_time_that_files_take_to_switch_is_not_the_programs(c, tmp_path):
         for n in range(2500):
             (tmp_path / f"a-file-with-a-name-that-makes-its-folder-long-{n}").write_text(text)
         steps = ["abort"] if verb == "create" else []
-        start(c, verb, "switcher", "--root", tmp_path, "--up-after", 0.5, "--timeout", 100, "--", *steps,
-              program="/app")
+        start(c, verb, "switcher", "--root", tmp_path, "--up-after", 0.5, "--timeout", 100, *WORKER,
+              "--", *steps, program="/app")
     assert c.send("switcher", "count") == "1"
     assert keel(c, "vm", "restart", "switcher", "--back").returncode == REFUSED
     assert c.send("switcher", "count") == "2"
@@ -392,7 +400,8 @@ def test_the_time_that_files_take_to_switch_is_not_the_programs(c, tmp_path):
 
 def test_a_restart_in_a_failover_takes_its_program_from_the_root(c, tmp_path):
     shutil.copy(STARTER, tmp_path / "app")
-    started(c, "create", "paused", "--root", tmp_path, "--disk", 32, "--hosts", "h2,h3,h4", program="/app")
+    started(c, "create", "paused", "--root", tmp_path, "--disk", 32, "--hosts", "h2,h3,h4", *WORKER,
+            program="/app")
     c.dev("pause", "h2", "h3")
     with ThreadPoolExecutor() as pool:
         try:

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS, WORKER
 from harness import java, wait_for
 from test_languages import GO, SOURCES, output
 from test_restart import REFUSED, STARTER, keel, repeating, start, started
@@ -30,7 +31,7 @@ def padded(folder, size):
 @pytest.mark.parametrize("state", ["running", "stopped"])
 def test_the_old_program_gets_sigterm_and_what_it_then_writes_is_kept(steady_cluster, state):
     c = steady_cluster
-    started(c, "create", state, "--disk", 1, "--", "save-on-term")
+    started(c, "create", state, *WORKER, "--disk", 1, "--", "save-on-term")
     count_to(c, state, 3)
     if state == "stopped":
         c.keel("vm", "stop", state)
@@ -43,7 +44,7 @@ def test_the_old_program_gets_sigterm_and_what_it_then_writes_is_kept(steady_clu
 
 def test_a_program_that_ignores_sigterm_is_killed_and_requests_wait_for_that(steady_cluster):
     c = steady_cluster
-    started(c, "create", "deaf", "--", "ignore-term")
+    started(c, "create", "deaf", *WORKER, "--", "ignore-term")
     with ThreadPoolExecutor() as pool:
         restart = pool.submit(started, c, "restart", "deaf", "--grace", 18, "--")
         c.wait_for_vm("deaf", lambda vm: vm["restarting"] == "stopping")
@@ -75,8 +76,8 @@ def test_going_back_needs_nothing_but_the_cluster(cluster, tmp_path):
             "--restart", "on-failure", "--memory", 128, "--", "one", program=padded(tmp_path, 20 << 20))
     assert keel(c, "vm", "restart", "vm", "--back").returncode == REFUSED
     first = c.vm("vm")["program"]
-    started(c, "restart", "vm", "--env", "FEE=7", "--unset-env", "OLD", "--restart", "never", "--", "two",
-            program=padded(tmp_path, 9 << 20))
+    started(c, "restart", "vm", "--env", "FEE=7", "--unset-env", "OLD", "--restart", "never", *WORKER,
+            "--", "two", program=padded(tmp_path, 9 << 20))
     started(c, "restart", "vm", program=tmp_path / "padded")
     assert start(c, "restart", "vm", "--", "abort").returncode == REFUSED
     assert releases(c, "vm") == (2, 1)
@@ -103,7 +104,7 @@ def test_going_back_needs_nothing_but_the_cluster(cluster, tmp_path):
 @pytest.mark.parametrize("phase", ["stopping", "starting"])
 def test_a_backup_finishes_a_restart_that_nobody_repeats(cluster, tmp_path, phase):
     c = cluster
-    started(c, "create", "vm", "--hosts", "h1,h2,h3", "--disk", 1, "--", "save-on-term", "slow-term")
+    started(c, "create", "vm", *WORKER, "--hosts", "h1,h2,h3", "--disk", 1, "--", "save-on-term", "slow-term")
     count_to(c, "vm", 3)
     target = "/v1/vms/vm/restart?program=new&argv=sleep%3D3000%00"
     with ThreadPoolExecutor() as pool:
@@ -120,7 +121,7 @@ def test_a_backup_finishes_a_restart_that_nobody_repeats(cluster, tmp_path, phas
 @pytest.mark.network_faults
 def test_a_host_repeats_a_restart_whose_connection_to_the_primary_breaks(cluster):
     c = cluster
-    started(c, "create", "vm", "--hosts", "h2,h3,h4")
+    started(c, "create", "vm", *WORKER, "--hosts", "h2,h3,h4")
 
     def restart_through_h1():
         answer = c.call("POST", "/v1/vms/vm/restart", STARTER.read_bytes(), via=["h1"], patience=60,
@@ -161,8 +162,8 @@ def test_a_java_ledger_keeps_every_confirmed_payment(cluster, tmp_path):
     java.build_app(root, "Payments", (SOURCES / "Payments.java").read_text())
     variables = [f"--env={name}={value}" for name, value in (java.ENVIRONMENT | {"TOKEN": "t"}).items()]
     cluster.keel("vm", "create", "bank", "--root", root, "--program", java.PROGRAM, "--http", 8080,
-                 "--memory", 512, "--up-after", 300, "--timeout", 300, *variables, "--",
-                 *java.arguments("Payments"))
+                 "--memory", 512, "--up-after", 300, "--timeout", 300, *variables, *BETWEEN_REQUESTS,
+                 "--", *java.arguments("Payments"))
     shutil.rmtree(root)
 
     def ask(client, number, path, body=""):

@@ -34,7 +34,7 @@ def site_with_backups(tmp_path):
 def test_a_request_that_the_guest_had_taken_is_shown_and_can_be_dropped(tmp_path):
     with site_with_backups(tmp_path) as (site, store), ThreadPoolExecutor() as pool:
         c = site.cluster
-        c.create_vm("books", "bookkeeper", disk_mib=1)
+        c.create_vm("books", "bookkeeper", disk_mib=1, safe_to_end="between-requests")
         request = "PUT", "/v1/vms/books/inbox/clerk/1", b"due rent"
         answer = pool.submit(c.call, *request, patience=60, timeout=120)
         wait_for(lambda: any(one["state"] == "taken" for one in c.get("/v1/vms/books/requests")["requests"]),

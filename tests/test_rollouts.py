@@ -22,6 +22,7 @@ from test_services import parsed
 from test_waiting_work import stalled_bank
 
 VMS = ["shop-1", "shop-2", "shop-3"]
+PAYS = {"safe_to_end": "between-requests"}  # For the tests in which it is asked to.
 
 
 @pytest.fixture(scope="module")
@@ -371,8 +372,8 @@ def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_nex
 
 
 def test_a_health_path_that_waits_behind_a_silent_bank_condemns_no_release(c, declare):
-    c.keel("apply", declare(count=1, health="/health"), watch=0)
-    kill_apply_at_its_first_vm(c, file := declare("harmless", count=1, health="/health"))
+    c.keel("apply", declare(count=1, health="/health", **PAYS), watch=0)
+    kill_apply_at_its_first_vm(c, file := declare("harmless", count=1, health="/health", **PAYS))
     with ThreadPoolExecutor(2) as pool:
         fault = c.dev("pause", "bank")["fault"]
         try:
@@ -475,13 +476,14 @@ def test_nothing_is_pruned_beside_a_stopped_guest_with_no_port(c, tmp_path):
 
 @pytest.mark.parametrize("count, code", [(1, REFUSED), (2, 1)])
 def test_a_service_that_was_stopped_while_it_paid_is_refused_at_once(c, declare, count, code):
-    c.keel("apply", declare(count=count), watch=0)
+    c.keel("apply", declare(count=count, **PAYS), watch=0)
     with stalled_bank(c):
         with pytest.raises(TimeoutError):
             c.call("PUT", f"/v1/vms/shop-1/inbox/a/1?path=/pay?stopped{count}", patience=0.5, timeout=0)
         c.wait_for_vm("shop-1", lambda vm: vm["swaps_issued"] == 1)
         c.keel("vm", "stop", "shop-1")
-    status, message = refusal(c, "apply", file := declare("warms up", count=count), yes=True, watch=0)
+    file = declare("warms up", count=count, **PAYS)
+    status, message = refusal(c, "apply", file, yes=True, watch=0)
     assert status == code and "must be started first" in message
     assert ("keel.rollout" in c.vm("shop-1")["labels"]) == (count > 1)
     c.keel("vm", "start", "shop-1")

@@ -32,7 +32,7 @@ def disk_metrics(cluster, vm):
 
 def test_a_full_disk_grows_at_the_next_restart_that_passes(cluster, tmp_path):
     c, root = cluster, filer_root(tmp_path / "root")
-    c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=8)
+    c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=8, kind="worker")
     first = c.send("vm", "fill /data/first")
     c.keel("vm", "grow", "vm", disk=20)
     assert c.send("vm", "fill /data/second") == "0"
@@ -71,7 +71,7 @@ def test_a_small_vm_gets_a_large_disk_while_its_primary_dies(cluster, tmp_path):
     c, declared = cluster, tmp_path / "vms.toml"
     filer_root(tmp_path / "root")
     for disk in (8, 200):
-        declared.write_text('[[vm]]\nname = "vm"\nroot = "root"\nprogram = "/filer"\n'
+        declared.write_text('[[vm]]\nname = "vm"\nroot = "root"\nprogram = "/filer"\nkind = "worker"\n'
                             f"memory = 16\ndisk = {disk}\n")
         c.keel("apply", declared, yes=True, watch=0)
         wait_for(lambda: disk_metrics(c, "vm")["disk_size_bytes"] == disk * MIB, "the declared size")

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlencode
 
+from declarations import BETWEEN_REQUESTS, WORKER
 from harness import BUILD, wait_for
 from https_receiver import BREAK
 from test_gateway import program as exposed  # noqa: F401
@@ -33,7 +34,8 @@ def test_a_secret_is_in_no_listing_log_or_record(cluster, tmp_path):
 
     file = tmp_path / "token"
     file.write_text("first-hunter2\r\n")
-    keel("vm", "create", "vault", "--program", TENANT, "--secret", f"TOKEN={file}", "--env", "PLAIN=seen")
+    keel("vm", "create", "vault", "--program", TENANT, "--secret", f"TOKEN={file}", "--env", "PLAIN=seen",
+         *WORKER)
     keel("vm", "move", "vault")
     keel("vm", "restart", "vault", "--program", TENANT)
     assert cluster.call("PUT", "/v1/vms/vault/inbox/a/1", b"get TOKEN").body == b"first-hunter2"
@@ -47,7 +49,8 @@ def test_a_secret_is_in_no_listing_log_or_record(cluster, tmp_path):
     assert "token ********" in keel(*restart, "--secret", f"TOKEN={file}", "--", "tell", code=3)
     keel(*restart, "--secret", "TOKEN=typed-hunter2", code=2)
     declared = tmp_path / "vms.toml"
-    declared.write_text(f'[[vm]]\nname = "vault"\nprogram = "{TENANT}"\nsecrets = {{TOKEN = "token"}}\n')
+    declared.write_text(f'[[vm]]\nname = "vault"\nprogram = "{TENANT}"\nkind = "worker"\n'
+                        'secrets = {TOKEN = "token"}\n')
     assert "secrets" in keel("apply", declared, "--yes", "--watch", "0")
     assert "0 to change" in keel("apply", declared)
     assert cluster.send("vault", "get TOKEN") == "second-hunter2"
@@ -117,7 +120,8 @@ def test_the_owed_list_shows_no_part_of_a_long_secret(c, program, tmp_path):  # 
 
 def test_a_call_in_doubt_does_not_show_a_replaced_secret(c, receiver, program, tmp_path):  # noqa: F811
     secret = os.urandom(16).hex()
-    relay = Relay(c, program, "--outlet", "plain", *as_option(secret, tmp_path), receiver=receiver)
+    relay = Relay(c, program, "--outlet", "plain", *BETWEEN_REQUESTS, *as_option(secret, tmp_path),
+                  receiver=receiver)
     assert relay.call(relay.place(BREAK), body=f"token={secret}").verdict == (504, "in-doubt")
     relay.restart(*as_option(os.urandom(16).hex(), tmp_path))
     for release in (3, 4):

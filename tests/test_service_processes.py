@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from declarations import WORKER
 from harness import wait_for
 from test_files import console
 from test_gateway import ask

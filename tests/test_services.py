@@ -17,6 +17,7 @@ from urllib.parse import urlencode
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import BUILD, CommandFailed, wait_for
 from test_clients import issue, put
 from test_hostile_text import on_a_terminal
@@ -298,9 +299,9 @@ def start_example(cluster, language, root):
     if language == "python":
         output(EXAMPLES / "python/make-root", root)
         return Service(cluster, "/usr/bin/python3", "--root", root, "--env", "JOURNAL=/journal", "--memory",
-                       128, "--up-after", 60, "--", "/settle.py")
+                       128, "--up-after", 60, *BETWEEN_REQUESTS, "--", "/settle.py")
     example_program(language, root)
-    return Service(cluster, "/settle", "--root", root, "--env", "JOURNAL=/journal")
+    return Service(cluster, "/settle", "--root", root, "--env", "JOURNAL=/journal", *BETWEEN_REQUESTS)
 
 
 def exported_journal(service, language, folder):

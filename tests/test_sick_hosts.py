@@ -34,7 +34,7 @@ def start(start_cluster):
     """start(hosts=5) gives a cluster whose `teller` has just paid, on h1, h2 and h3."""
     def started(**options):
         cluster = start_cluster(stand_ins=True, **options)
-        cluster.create_vm("teller", hosts=MEMBERS)
+        cluster.create_vm("teller", hosts=MEMBERS, safe_to_end="between-requests")
         cluster.send("teller", "settle first paid")
         clusters.append(cluster)
         return cluster

@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from cashier import FINISHING
+from declarations import ON_EXIT
 from test_apply import refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import acknowledge, owed
@@ -20,9 +22,10 @@ def c(steady_cluster):
     return steady_cluster
 
 
-def start_paying(c, vm, path, tmp_path):
+def start_paying(c, vm, path, tmp_path, *options):
     output(GO, "build", "-o", tmp_path / "root/app", SOURCES / "ponderer.go")
-    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/app")
+    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, *options,
+            program="/app")
     assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path={path}").status == 200
     c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 0)
 
@@ -34,29 +37,31 @@ def booked(c, vm, tmp_path):
 def test_a_service_that_was_stopped_before_it_booked_a_payment_is_not_ended(c, tmp_path):
     start_paying(c, "ponders", "/pay", tmp_path)
     c.keel("vm", "stop", "ponders")
-    assert restart_refusal(c, "ponders", program="/app") == "needs_start"
-    assert c.vm("ponders")["swaps_issued"] in [swap["number"] for swap in owed(c, "ponders")["swaps"]]
+    assert restart_refusal(c, "ponders", program="/app") == "undeclared"
     c.keel("vm", "start", "ponders")
-    assert restart_refusal(c, "ponders", program="/app") == "swaps_owed"  # It never pauses.
+    assert restart_refusal(c, "ponders", program="/app") == "undeclared"
     assert restart_refusal(c, "ponders", "--finish-within", 0, program="/app") == "held"
     listed = {swap["number"] for swap in owed(c, "ponders")["swaps"]}
     issued, in_books = c.vm("ponders")["swaps_issued"], booked(c, "ponders", tmp_path)
-    assert {*range(1, in_books + 1)} | listed == {*range(1, issued + 1)} and issued - in_books <= 1
+    assert listed == {*range(1, issued + 1)} and issued - in_books <= 1
 
 
 def test_a_service_that_computes_before_it_books_a_payment_is_waited_for(c, tmp_path):
-    start_paying(c, "computes", "/work?2000", tmp_path)
-    started(c, "restart", "computes", "--up-after", 0, program="/app")
+    start_paying(c, "computes", "/work?2000", tmp_path, "--env", "FINISHES=1")
+    assert restart_refusal(c, "computes", program="/app") == "undeclared"
+    c.keel("vm", "set", "computes", *ON_EXIT)
+    started(c, "restart", "computes", "--up-after", 0, "--grace", 0.5, program="/app")
     assert booked(c, "computes", tmp_path) == 1
 
 
-def test_one_that_computes_for_longer_is_not_ended(c, tmp_path):
+def test_one_that_computes_for_longer_is_not_ended_unnoticed(c, tmp_path):
     start_paying(c, "broods", "/work?60000", tmp_path)
     try:
-        assert restart_refusal(c, "broods", program="/app") == "swaps_owed"
+        assert restart_refusal(c, "broods", program="/app") == "undeclared"
+        assert restart_refusal(c, "broods", "--finish-within", 0, program="/app") == "held"
         assert [swap["number"] for swap in owed(c, "broods")["swaps"]] == [1]
         acknowledge(c, "broods")
-        started(c, "restart", "broods", "--up-after", 0, program="/app")
+        c.wait_for_vm("broods", lambda vm: vm["state"] == "running" and vm["program"]["up"])
     finally:
         c.keel("vm", "stop", "broods")
 
@@ -64,7 +69,7 @@ def test_one_that_computes_for_longer_is_not_ended(c, tmp_path):
 def test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted_if_it_reconciles(c, tmp_path):
     start_paying(c, "spins", "/spin", tmp_path)
     try:
-        assert restart_refusal(c, "spins", program="/app") == "swaps_owed"
+        assert restart_refusal(c, "spins", program="/app") == "undeclared"
         started(c, "restart", "spins", "--up-after", 0, "--reconciles", program="/app")
     finally:
         c.keel("vm", "stop", "spins")
@@ -73,7 +78,7 @@ def test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted_if_it_re
 @pytest.mark.parametrize("then", ["start", "start-stop"])
 def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, tmp_path, then):
     with stalled_bank(c):
-        start_paying(c, then, "/retry", tmp_path)
+        start_paying(c, then, "/retry", tmp_path, *FINISHING)
         c.keel("vm", "stop", then)
     c.wait_for_vm(then, lambda vm: vm["swaps_answered"] == 1)
     time.sleep(0.5)
@@ -89,7 +94,7 @@ def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, t
 
 def test_a_rollout_fails_at_a_stopped_vm_that_needs_a_swap_to_end(c, tmp_path):
     def declare(version):
-        return write_vms(tmp_path, name="closer", program=str(STARTER), disk=1,
+        return write_vms(tmp_path, name="closer", program=str(STARTER), disk=1, safe_to_end="on-exit",
                          args=["save-on-term", "swap-on-term"], env={"V": version})
 
     c.keel("apply", declare("1"), watch=0)
@@ -104,7 +109,7 @@ def test_a_rollout_fails_at_a_stopped_vm_that_needs_a_swap_to_end(c, tmp_path):
 
 
 def test_a_release_that_awaits_its_start_does_not_run_when_it_is_taken_back(c, tmp_path):
-    start_paying(c, "unstarted", "/work?0", tmp_path)
+    start_paying(c, "unstarted", "/work?0", tmp_path, *FINISHING)
     c.wait_for_vm("unstarted", lambda vm: vm["swaps_answered"] == 1)
     started(c, "restart", "unstarted", program="/app")  # So that the stop falls into no payment.
     c.keel("vm", "stop", "unstarted")

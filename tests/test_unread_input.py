@@ -8,6 +8,7 @@ from contextlib import suppress
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import wait_for
 from https_receiver import Gate, response
 from test_files import console, fail_over
@@ -97,7 +98,7 @@ def test_responses_that_come_together_spare_a_service_that_streams_them(c, recei
 @pytest.mark.parametrize("fault", [None, "move", "failover"])
 def test_more_responses_than_the_memory_holds_are_read_late_and_in_any_order(
         c, receiver, collector, fault):  # noqa: F811
-    service = Service(c, collector, "--memory", 24, "--outlet", "plain")
+    service = Service(c, collector, "--memory", 24, "--outlet", "plain", *BETWEEN_REQUESTS)
     c.wait_until_protected(service.name)
     bodies = [os.urandom(MB - number) for number in range(24)]
     receiver.scripts["/v1/statements"] = [response(200, body) for body in bodies]

@@ -20,7 +20,7 @@ def metrics(cluster, host, vm):
 def test_each_vm_has_its_own_counts_which_move_with_it(cluster):
     c = cluster
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
-    c.create_vm("tenant", guest="tenant", memory_mib=64, disk_mib=2, hosts=["h1", "h2", "h3"])
+    c.create_vm("tenant", guest="tenant", memory_mib=64, disk_mib=2, hosts=["h1", "h2", "h3"], kind="worker")
     c.send("tenant", "mark 1")
     before = metrics(c, "h1", "tenant")
     for number in range(7):

@@ -320,7 +320,7 @@ def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier, pai
         try:
             assert crowd.send(19, b"", "?path=/swap").result(6)[0] == 200
         finally:
-            service.cluster.keel("vm", "delete", service.name)
+            service.cluster.keel("vm", "delete", service.name, accept_loss=bool(paid))
 
 
 @contextmanager

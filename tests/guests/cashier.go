@@ -11,20 +11,22 @@
 //	/log       logs it in /log, answers, pays, and books it only on the console
 //	/trail     as /watch, but it logs the debit
 //	/linger    makes so many debits, and an hour later a credit, books both and answers
-//	/watch     answers, makes a debit, and keeps sending its outlet a GET, as if for the moment to credit
+//	/watch     answers, makes a debit, keeps sending its outlet a GET until that gives 200, makes a credit and books both
 //	/follow    answers, pays, and keeps sending its outlet a GET, as if for more work
 //	/convert   answers, and makes a debit, sends its outlet a GET, makes a credit and books both
-//	/transfer  answers, and makes transfers of two payments each, for ever
+//	/transfer  answers, and makes transfers of two payments each, until it ends
 //	/credit    takes another cashier's payment, and first pays if $CALLS_BACK is set. It takes $CREDIT_MS
 //	/health    pays first, if $HEALTH_PAYS is set
 //	/crash     exits with 1
 //
+// At SIGTERM it finishes /queue, /keep and /check, and exits with 0. With $FINISHES it finishes every transfer first.
 // With $QUEUE_FIRST it listens only once its queue is paid. With $CLOSE_MS it gives up so long after SIGTERM.
 // With $POLL_MS it keeps sending its outlet a GET with that timeout. With $STUBBORN it ignores SIGTERM.
 // With $SAVES_ONLY it leaves what it has kept in /queue, unpaid. With $START_MS it takes so long to start.
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log"
@@ -40,7 +42,8 @@ import (
 )
 
 var numbers atomic.Int64
-var queued sync.WaitGroup
+var queued, transfers sync.WaitGroup
+var finishing atomic.Bool
 
 func send(name string) {
 	address := os.Getenv("KEEL_OUTLET_URL")
@@ -85,10 +88,23 @@ func payLater(name string) {
 	}()
 }
 
-func look(client http.Client) {
-	if response, err := client.Get(os.Getenv("KEEL_OUTLET_URL") + "/" + os.Getenv("OUTLET") + "/credit"); err == nil {
-		response.Body.Close()
+func inBackground(transfer func()) {
+	transfers.Add(1)
+	go func() {
+		transfer()
+		transfers.Done()
+	}()
+}
+
+// Gives the status, or 0.
+func look(client http.Client) int {
+	response, err := client.Get(os.Getenv("KEEL_OUTLET_URL") + "/" + os.Getenv("OUTLET") + "/credit")
+	if err != nil {
+		return 0
 	}
+	io.Copy(io.Discard, response.Body)
+	response.Body.Close()
+	return response.StatusCode
 }
 
 func poll(client http.Client) {
@@ -101,6 +117,13 @@ func watch() {
 	for {
 		look(http.Client{})
 	}
+}
+
+func creditWhenTold() {
+	for look(http.Client{}) != http.StatusOK {
+	}
+	send("credit")
+	book("debit credit")
 }
 
 func sleepFor(variable string) {
@@ -122,14 +145,14 @@ func main() {
 			go func() { look(http.Client{}); pay(name); queued.Done() }()
 		},
 		"/ponder": func(name string) {
-			go func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) }()
+			inBackground(func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) })
 		},
 		"/dawdle": func(name string) { pay(name); time.Sleep(time.Hour); pay(name) },
 		"/log": func(name string) {
 			add("/log", name)
-			go func() { send(name); fmt.Println("booked", name) }()
+			inBackground(func() { send(name); fmt.Println("booked", name) })
 		},
-		"/trail": func(string) { go func() { send("debit"); add("/log", "debit"); watch() }() },
+		"/trail": func(string) { inBackground(func() { send("debit"); add("/log", "debit"); creditWhenTold() }) },
 		"/linger": func(debits string) {
 			for left, _ := strconv.Atoi(debits); left > 0; left-- {
 				send("debit")
@@ -139,19 +162,19 @@ func main() {
 			send("credit")
 			book("debit credit")
 		},
-		"/watch":  func(string) { go func() { send("debit"); watch() }() },
-		"/follow": func(name string) { go func() { pay(name); watch() }() },
+		"/watch":  func(string) { inBackground(func() { send("debit"); creditWhenTold() }) },
+		"/follow": func(name string) { inBackground(func() { pay(name); go watch() }) },
 		"/convert": func(string) {
-			go func() { send("debit"); look(http.Client{}); send("credit"); book("debit credit") }()
+			inBackground(func() { send("debit"); look(http.Client{}); send("credit"); book("debit credit") })
 		},
 		"/transfer": func(string) {
-			go func() {
-				for n := 0; ; n++ {
+			inBackground(func() {
+				for n := 0; !finishing.Load(); n++ {
 					send(fmt.Sprint("debit-", n))
 					send(fmt.Sprint("credit-", n))
 					book(fmt.Sprint("debit-", n, " credit-", n))
 				}
-			}()
+			})
 		},
 		"/credit": func(string) {
 			sleepFor("CREDIT_MS")
@@ -193,6 +216,11 @@ func main() {
 	fmt.Println("closing")
 	if limit, err := time.ParseDuration(os.Getenv("CLOSE_MS") + "ms"); err == nil {
 		time.AfterFunc(limit, func() { os.Exit(1) })
+	}
+	if os.Getenv("FINISHES") != "" {
+		finishing.Store(true)
+		server.Shutdown(context.Background())
+		transfers.Wait()
 	}
 	server.Close()
 	for len(kept) > 0 {

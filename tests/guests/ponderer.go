@@ -3,6 +3,7 @@
 // /work?MS has it pay once, and compute for that long.
 // /spin has it compute, and pay each second with a timeout of 2 s.
 // /retry has it pay once. Its first try times out after half a second, and the next comes two seconds later.
+// With $FINISHES, SIGTERM has it finish /work and /retry, and exit with 0.
 package main
 
 import (
@@ -11,7 +12,10 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"os/signal"
 	"strconv"
+	"sync"
+	"syscall"
 	"time"
 )
 
@@ -39,6 +43,16 @@ func main() {
 	if line := os.Getenv("OPENING_LINE"); line != "" {
 		fmt.Fprintln(ledger, line)
 	}
+	var working sync.WaitGroup
+	if os.Getenv("FINISHES") != "" {
+		terms := make(chan os.Signal, 1)
+		signal.Notify(terms, syscall.SIGTERM)
+		go func() {
+			<-terms
+			working.Wait()
+			os.Exit(0)
+		}()
+	}
 	http.HandleFunc("/pay", func(http.ResponseWriter, *http.Request) {
 		go func() {
 			for number := 1; ; number++ {
@@ -52,7 +66,9 @@ func main() {
 	})
 	http.HandleFunc("/work", func(_ http.ResponseWriter, r *http.Request) {
 		milliseconds, _ := strconv.Atoi(r.URL.RawQuery)
+		working.Add(1)
 		go func() {
+			defer working.Done()
 			post(1)
 			compute(milliseconds)
 			fmt.Fprintln(ledger, 1)
@@ -76,7 +92,9 @@ func main() {
 		}()
 	})
 	http.HandleFunc("/retry", func(http.ResponseWriter, *http.Request) {
+		working.Add(1)
 		go func() {
+			defer working.Done()
 			client := http.Client{Timeout: 500 * time.Millisecond}
 			if _, err := client.PostForm(os.Getenv("KEEL_OUTLET_URL"), form(1)); err != nil {
 				time.Sleep(2 * time.Second)

@@ -37,7 +37,7 @@ def create_vms(cluster: Cluster, banks: list[Bank], folder: Path) -> None:
                PYTHON: ["--root", python, "--outlet", LEDGER, "--", "/teller.py"]}
     for vm, its_own in options.items():
         insist(cluster, "vm", "create", vm, "--program", PROGRAMS[vm], "--memory", 192, "--http", 8080,
-               "--expose", f"{vm}.example", "--restart", "on-failure",
+               "--expose", f"{vm}.example", "--restart", "on-failure", "--safe-to-end", "between-requests",
                *(f"--outlet={name}" for name in (SWAPS, KEYED, PLAIN)), *its_own)
     shutil.rmtree(folder)
 

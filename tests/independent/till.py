@@ -43,6 +43,7 @@ class Till:
         (self.folder / "vms.toml").write_text(
             f'[[vm]]\nname = "{self.name}"\nroot = "root"\nprogram = "/usr/bin/python3"\nmemory = 128\n'
             f'args = ["/till.py"]\nhttp = 8080\nrestart = "on-failure"\nsecrets = {{TOKEN = "token"}}\n'
+            'safe_to_end = "between-requests"\n'
             f'[vm.env]\nRELEASE = "{release}"\n{variables}\n')
         return self.keel("apply", "vms.toml", "--yes")
 

@@ -20,6 +20,7 @@ def test_a_kernel_that_could_repeat_a_copy_takes_none(site, tmp_path):  # noqa: 
     (out := tmp_path / "out").mkdir()
     (out / "batch").write_text("pay")
     assert "old_kernel" in refusal(c, "vm", "cp", out, "vm:/data")
+    c.keel("vm", "set", "vm", kind="worker")
     c.keel("vm", "restart", "vm", program="/filer")
     taken = []
     for time in 1, 2:
@@ -42,6 +43,7 @@ def test_a_request_from_before_the_upgrade_is_not_made_again(site, tmp_path):  #
     upgrade_together(site)
     c.wait_until_protected("vm", timeout=120)
     c.keel("host", "raise-level")
+    c.keel("vm", "set", "vm", kind="worker")
     c.keel("vm", "restart", "vm", program="/filer")
     c.keel(*copy)
     c.keel("vm", "cp", out, "vm:/elsewhere")  # Its name is surely new.

@@ -61,7 +61,7 @@ class Bench:
         else:
             self.cluster.create_vm(name)
         yield name
-        self.cluster.keel("vm", "delete", name)
+        self.cluster.keel("vm", "delete", name, accept_loss=True)  # Its payments were only to be timed.
 
     def go_options(self, *variables: str) -> list[object]:
         return ["--root", self.go, "--program", "/settle", "--http", 8080, *(f"--env={v}" for v in variables)]

@@ -47,15 +47,18 @@ public class Clerk {
     var workers = Executors.newScheduledThreadPool(3);
     for (int worker = 0; worker < 3 && !System.getenv("MANNER").equals("idle"); worker++)
       workers.scheduleWithFixedDelay(() -> pay("java-" + System.nanoTime()), 0, 20, TimeUnit.MILLISECONDS);
+    var handlers = Executors.newFixedThreadPool(8);
     if (System.getenv("MANNER").equals("graceful")) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> {
         workers.shutdown();
-        while (!workers.isTerminated()) LockSupport.parkNanos(10_000_000);
+        handlers.shutdown();
+        while (!workers.isTerminated() || !handlers.isTerminated()) LockSupport.parkNanos(10_000_000);
+        Runtime.getRuntime().halt(0);  // Or it exits with 143.
       }));
     }
     HttpServer server = HttpServer.create(new InetSocketAddress(8080), 0);
     server.createContext("/", Clerk::handle);
-    server.setExecutor(Executors.newFixedThreadPool(8));
+    server.setExecutor(handlers);
     server.start();
   }
 }

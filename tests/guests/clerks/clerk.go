@@ -17,8 +17,11 @@ import (
 var numbers atomic.Int64
 var client = http.Client{Timeout: 100 * time.Millisecond}
 var ledger, _ = os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+var working sync.RWMutex
 
 func pay(key string) {
+	working.RLock()
+	defer working.RUnlock()
 	form := url.Values{"number": {fmt.Sprint(numbers.Add(1))}, "key": {key}, "value": {"paid"}}
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		if response, err := client.PostForm(os.Getenv("KEEL_OUTLET_URL"), form); err == nil {
@@ -30,13 +33,10 @@ func pay(key string) {
 }
 
 func main() {
-	var working sync.RWMutex
 	for worker := 0; worker < 3 && os.Getenv("MANNER") != "idle"; worker++ {
 		go func() {
 			for ; ; time.Sleep(20 * time.Millisecond) {
-				working.RLock()
 				pay(fmt.Sprint("go-", time.Now().UnixNano()))
-				working.RUnlock()
 			}
 		}()
 	}

@@ -5,6 +5,7 @@ const {setTimeout: sleep} = require('timers/promises');
 
 const ledger = fs.openSync('/ledger', 'a');
 let numbers = 0;
+let requests = 0;
 let working = process.env.MANNER !== 'idle';
 
 function post(form) {
@@ -29,6 +30,7 @@ if (process.env.MANNER === 'graceful') {
   process.on('SIGTERM', async () => {
     working = false;
     await Promise.all(workers);
+    while (requests > 0) await sleep(10);
     process.exit(0);
   });
 }
@@ -36,6 +38,8 @@ if (process.env.MANNER === 'graceful') {
 http.createServer(async (request, response) => {
   const [path, query] = request.url.split('?');
   if (path === '/crash') process.kill(process.pid, 'SIGKILL');
+  requests++;
   if (path === '/pay') await pay(query);
+  requests--;
   response.end(path === '/ledger' ? fs.readFileSync('/ledger') : '');
 }).listen(8080);

@@ -46,7 +46,9 @@ if os.environ["MANNER"] == "graceful":
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 for _ in range(0 if os.environ["MANNER"] == "idle" else 3):
     threading.Thread(target=work).start()
+server = ThreadingHTTPServer(("", 8080), Handler)
+server.daemon_threads = False
 try:
-    ThreadingHTTPServer(("", 8080), Handler).serve_forever()
+    server.serve_forever()
 finally:
     resting.set()
