@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import test_http_outlets as outlets
+from declarations import BETWEEN_REQUESTS
 from harness import wait_for
 from https_receiver import BREAK, Gate, reconfigure, response
 from test_http_outlets import Relay
@@ -163,6 +164,7 @@ def test_a_retry_of_a_redirected_call_gets_the_outcome_at_its_last_place(relay, 
     new = relay.place(response(429), response(201, b"first"), outlet=outlet)
     old = relay.moved(relay.moved(new, 307), 308)
     assert [relay.call(old, key="k", follows=True).status for _ in range(3)] == [429, 201, 201]
+    relay.declare_safe_to_end()
     relay.restart()
     assert [relay.call(place, key="k", follows=True).body for place in (old, new)] == ["first"] * 2
     assert relay.call(old, key="k", body="other").verdict == (422, "key-reused")
@@ -178,7 +180,7 @@ def test_a_redirected_call_never_gets_the_outcome_of_one_to_which_it_did_not_lea
 @pytest.mark.parametrize("answer", [response(504), BREAK, response(201, bytes(outlets.MIB + 1)), None],
                          ids=["5xx", "break", "too-large", "failover"])
 def test_a_call_in_doubt_stays_owed_while_nobody_has_read_of_it(c, relay, program, answer):
-    relay.restart("--restart", "on-failure")
+    relay.restart("--restart", "on-failure", *BETWEEN_REQUESTS)  # Keel can see that it is false.
     relay.call_and_leave(relay.place(gate := Gate(answer or BREAK)))
     gate.open() if answer else outlets.fail_over(c, relay.name)
     relay.await_answers()
@@ -203,12 +205,14 @@ def test_a_retry_that_reads_of_the_doubt_is_owed_nothing(c, relay, resolved):
     assert outcomes(c, relay) == ["made" if resolved else "in_doubt"]
     assert relay.call(place, key="k").verdict == ((409, "already-made") if resolved else (504, "in-doubt"))
     wait_for(lambda: not outcomes(c, relay), "the outcome to be consumed")
+    relay.declare_safe_to_end()  # It has by now finished every call that it left.
     relay.restart()
 
 
 def test_retries_of_a_key_that_has_moved_to_the_table_are_owed_once(c, relay):
     place = relay.place(BREAK)
     assert relay.call(place, key="k").status == 504
+    relay.declare_safe_to_end()
     relay.restart()
     c.keel("vm", "calls", relay.name, "--resolve", relay.calls()[0]["id"], "--as", "sent")
     for _ in range(3):

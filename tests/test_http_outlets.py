@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import CommandFailed, wait_for
 from https_receiver import BREAK, TOKEN, Gate, Receiver, make_certificate, reconfigure, response
 from test_files import fail_over
@@ -51,6 +52,10 @@ class Relay(Service):
         order = {"raw": True, "keep": keep, "reads": reads, "body": head + "Content-Length: 3\r\n\r\npay"}
         self.json(json.dumps(order).encode())
         wait_for(lambda: place.arrivals, "the call to arrive")
+
+    def declare_safe_to_end(self):
+        """That is true of it but for `call_and_leave`."""
+        self.cluster.keel("vm", "set", self.name, *BETWEEN_REQUESTS)
 
     def calls(self):
         return self.cluster.keel("vm", "calls", self.name)["calls"]
@@ -178,6 +183,7 @@ def test_an_outlet_may_have_tls_1_2_a_client_certificate_and_lasting_connections
             assert waiting.result().status == 201
         assert [relay.call(place).status for _ in range(10)] == [201] * 10
         assert len({seen.peer for seen in place.arrivals}) <= len(c.hosts)
+        relay.declare_safe_to_end()
         c.keel("vm", "delete", relay.name)
 
 
@@ -185,6 +191,7 @@ def test_a_call_in_doubt_is_listed_until_it_is_resolved(c, relay):
     place = relay.place(BREAK)
     assert relay.call(place, body="pay \x1b[31m").verdict == (504, "in-doubt")
     c.keel("vm", "move", relay.name)
+    relay.declare_safe_to_end()
     relay.restart()
     assert relay.call(place, body="pay \x1b[31m").verdict == (409, "duplicate")
     [call] = relay.calls()
@@ -246,6 +253,7 @@ def test_an_unread_outcome_is_owed_and_its_retry_is_refused(c, relay, program, k
     place = relay.place()
     relay.call_and_leave(place, keep=keep)
     relay.await_answers()
+    relay.declare_safe_to_end()  # Keel can see that it is false.
     assert refusal(c, relay.name, program=program) == "swaps_owed"
     assert relay.call(place).verdict == (409, "duplicate")
     [debt] = owed(c, relay.name)["swaps"]
@@ -259,6 +267,7 @@ def test_a_key_fetches_the_outcome_for_the_program_or_its_successor(c, relay):
     relay.call_and_leave(first, key="one")
     assert relay.call(first, body="other", key="one").verdict == (422, "key-reused")
     assert relay.call(first, key="one").body == "no funds"
+    relay.declare_safe_to_end()
     relay.restart("--restart", "always", "--reconciles")
 
     gate = Gate()
@@ -273,6 +282,7 @@ def test_a_key_fetches_the_outcome_for_the_program_or_its_successor(c, relay):
 
 
 def test_a_busy_service_restarts_without_an_operator(c, relay):
+    relay.declare_safe_to_end()
     place, stop = relay.place(), threading.Event()
 
     def keep_paying(_):

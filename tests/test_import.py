@@ -12,6 +12,7 @@ import pytest
 
 from harness import BUILD, CommandFailed, Teller, tally, wait_for
 from harness.cluster import run
+from test_owed_swaps import acknowledge
 
 USAGE = 2
 
@@ -280,6 +281,8 @@ def test_a_review_lists_the_requests_that_a_copy_would_go_on_with_and_a_restart_
     assert "may have paid them: clerk/1." in said
     review = c.keel("vm", "accept", "copy", replace=True)
     assert review["taken_requests"] == [{"client": "clerk", "number": 1}]
-    c.keel("vm", "restart", "copy", program=BUILD / "guests/settle", kill=True, finish_within=0)
+    with pytest.raises(CommandFailed, match='"reason": "held"'):
+        c.keel("vm", "restart", "copy", program=BUILD / "guests/settle", kill=True, finish_within=0)
+    acknowledge(c, "copy")
     c.keel("vm", "start", "copy")
     assert json.loads(put(c, "copy", 1, "settle a paid"))["error"] == "abandoned"

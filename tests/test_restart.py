@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 import pytest
 from keel_client import Abandoned, Client
 
-from declarations import BETWEEN_REQUESTS, WORKER
+from declarations import WORKER
 from harness import BUILD, wait_for
 
 REFUSED = 3
@@ -168,7 +168,8 @@ def test_arguments_are_kept_unless_replaced_and_are_shown(steady_cluster):
                                        "outlets": ["default"], "restart": "never", "restarts": 0,
                                        "release": 1, "previous": None, "kept": True,
                                        "secrets": [], "outgrown": False, "health": None, "root": None,
-                                       "kind": "worker", "run": None, "not_run": False, "reconciles": False}
+                                       "kind": "worker", "run": None, "not_run": False, "reconciles": False,
+                                       "safe_to_end": None}
     shown = keel(c, "vm", "show", "kept").stdout
     assert f"starter, sha256 {digest}" in shown and r"one 'two words' $'caf\xe9\x1b'" in shown
     started(c, "restart", "kept", "--")
@@ -206,14 +207,15 @@ def test_the_args_parameter_takes_all_that_the_limit_allows_through_any_host(ste
 
 def test_calls_for_the_primary_follow_a_vm_that_keeps_moving(steady_cluster):
     c = steady_cluster
-    started(c, "create", "mover", *BETWEEN_REQUESTS)
+    started(c, "create", "mover", *WORKER)
     with repeating(lambda *_: c.keel("vm", "move", "mover")) as moves:
         restarts = 0
         while len(moves) < 25:
-            started(c, "restart", "mover", "--", f"swap=mover-{(restarts := restarts + 1)}")
+            started(c, "restart", "mover", "--", f"pay=mover-{(restarts := restarts + 1)}")
             c.keel("vm", "send", "mover", "count", client="brief")
             c.keel("vm", "forget", "mover", "brief")
             c.keel("vm", "logs", "mover")
+            c.keel("vm", "swaps", "mover", acknowledge=c.keel("vm", "swaps", "mover")["through"])
     assert c.vm("mover")["swaps_issued"] == restarts
 
 

@@ -106,6 +106,7 @@ def test_only_a_vm_with_the_outlet_may_call_and_never_itself(c, pair, program): 
     assert pair.call("/../x").verdict == (400, "invalid")
     reconfigure(c, f'[outlets.own]\nkind = "vm"\nvm = "{pair.caller.name}"\n'
                    '[outlets.typo]\nkind = "vm"\nvm = "nobody"\n')
+    pair.caller.declare_safe_to_end()
     pair.caller.restart("--outlet", "own", "--outlet", "typo")
     assert pair.call("/").status == 404
     assert pair.caller.call("/own/").verdict == (400, "invalid")

@@ -34,7 +34,8 @@ class Clerk:
             if vm == GO:
                 return  # It sees to those itself.
             self.record.holds.append((vm, len(self.book(vm))))
-        self.record.owed += [Line(vm, "owed", reference=one["key"], text=one["outcome"])
+        self.record.owed += [Line(vm, "read" if one["program"] == "read" else "owed", reference=one["key"],
+                                  text=one["outcome"])
                              for one in entries if "key" in one]
         if entries:
             self.ask("POST", f"{vm}/swaps?acknowledge={entries[-1]['id']}")

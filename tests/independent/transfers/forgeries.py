@@ -53,6 +53,10 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
             continue
         [arrival] = judge.arrivals[told.reference]
         yield "told_the_truth", f"a payment lost at {outlet}", swapped("arrivals", arrival)
+        yield "halves_owed", f"half a transfer at {outlet}, listed only as read", replace(
+            record, owed=[Line(told.vm, "read", reference=told.reference, text="made")],
+            lines=[line for line in record.lines
+                   if line.kind != "owed" and (line.kind, line.run) != ("answered", arrival.run)])
         yield "paid_once", f"two payments at {outlet}", swapped("arrivals", None, arrival)
         yield "paid_once", "a payment unasked", swapped("arrivals", None, replace(arrival, reference="new"))
         yield "paid_once", "an undone run's leg", swapped("arrivals", arrival, replace(arrival, run="new"))

@@ -1,5 +1,5 @@
-"""Holds a record against calls.md, restarts.md and gateway.md in docs/guide, and docs/python.md. Each check
-yields what it finds wrong."""
+"""Holds a record against calls.md, restarts.md, ending.md and gateway.md in docs/guide, and docs/python.md.
+Each check yields what it finds wrong."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -19,8 +19,9 @@ class Judge:
             self.lines[line.kind].append(line)
         self.began = {line.run: line for line in self.lines["began"]}
         self.answered = {line.run: line for line in self.lines["answered"]}
-        self.owed = {(line.reference.rpartition("/")[2], line.text)
-                     for line in record.owed + self.lines["owed"]}
+        entries = [(line.reference.rpartition("/")[2], line) for line in record.owed + self.lines["owed"]]
+        self.outcomes_listed = {(reference, line.text) for reference, line in entries}
+        self.owed = {reference for reference, line in entries if line.kind == "owed"}
         self.orders = {one.order.request: one.order for one in record.answers}
         self.outlets: dict[str, str] = {}  # Of each leg that was ordered.
         self.amounts: dict[str, set[int]] = defaultdict(set)
@@ -42,7 +43,7 @@ class Judge:
 
     def verdict(self) -> list[str]:
         checks = [self.answers, self.run_once, self.paid_once, self.sent_once, self.told_the_truth,
-                  self.legs_finished, self.booked_or_owed, self.held, self.harm_caused]
+                  self.legs_finished, self.booked_or_owed, self.halves_owed, self.held, self.harm_caused]
         return [f"{check.__name__}: {line}" for check in checks for line in islice(check(), 10)]
 
     def answers(self) -> Iterator[str]:
@@ -120,14 +121,20 @@ class Judge:
         """A paid leg was booked by the run that sent it, or is on a list. The owed list is true."""
         told = [line for line in self.lines["told"] if not line.error]
         booked = {(run, line.reference, line.text) for line in told for run in (line.run, "")}
-        listed = {reference for reference, _ in self.owed}.union(self.record.doubts)
-        for reference in self.paid - listed:
+        for reference in self.paid - self.owed.union(self.record.doubts):
             for one in self.arrivals[reference]:
                 if one.paid and (one.run, reference, one.receipt) not in booked:
                     yield f"{one} is neither booked nor owed"
-        for reference, outcome in self.owed:
+        for reference, outcome in self.outcomes_listed:
             if outcome == "made" and reference not in self.paid:
                 yield f"{reference} is listed as made, and was not"
+
+    def halves_owed(self) -> Iterator[str]:
+        """What a run paid before its program's end cut it off is owed, even if the run had booked it."""
+        for reference in self.paid - self.owed:
+            for one in self.arrivals[reference]:
+                if one.paid and one.run in self.began and one.run not in self.answered:
+                    yield f"{one} was part of a transfer that was cut off, and is not owed"
 
     def held(self) -> Iterator[str]:
         """No program ran while its VM had an owed list, unless it reconciles."""

@@ -39,7 +39,7 @@ class Line:
     """Of a program's book.
 
     started: a new program. began: a run, whose text is its request. told: a response to one of its legs.
-    answered: its end. owed: an entry of the owed list, whose text is the outcome.
+    answered: its end. owed: an entry of the owed list, whose text is the outcome. read: one that holds nothing.
     """
     vm: str
     kind: str
