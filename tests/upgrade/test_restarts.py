@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS, WORKER
 from harness import BUILD, CommandFailed
 from harness.cluster import run, wait_for
 from test_apply import write_vms
@@ -40,14 +41,15 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
             for vm in VMS:
                 shown = site.cluster.wait_for_vm(vm, lambda now: (now["program"] or {}).get("release"))
                 assert (shown["program"]["kept"], shown["program"]["previous"]) == (False, None)
+                site.keel("vm", "set", vm, *WORKER)
 
-            (tmp_path / "vms.toml").write_text(f'[[vm]]\nname = "large"\nprogram = "{STARTER}"\ndisk = 1\n')
+            (tmp_path / "vms.toml").write_text(f'[[vm]]\nname = "large"\nprogram = "{STARTER}"\ndisk = 1\n'
+                                               'kind = "worker"\n')
             with pytest.raises(CommandFailed, match="--no-way-back"):
                 site.keel("apply", tmp_path / "vms.toml", "--yes")
 
             restart("small")
             restart("large")
-            site.keel("vm", "set", "same", "--kind", "worker")
             with pytest.raises(CommandFailed, match="started afresh"):
                 restart("same", "abort-on-block=2")
             with pytest.raises(CommandFailed, match="has no copy"):
@@ -112,6 +114,8 @@ def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release)
                 c.wait_until_protected(vm, timeout=120)
             started(c, "restart", "idle", program=debtor)
 
+            assert refusal(c, "acknowledged", program=debtor) == "undeclared"
+            c.keel("vm", "set", "acknowledged", *BETWEEN_REQUESTS)  # That is false of it.
             assert refusal(c, "acknowledged", program=debtor) == "old_kernel"
             acknowledge(c, "acknowledged")
             started(c, "restart", "acknowledged", program=debtor)
@@ -129,7 +133,8 @@ def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release)
 
             acknowledge(c, "went-on")
             keel(c, "vm", "send", "went-on", "", "--path", "/post?3")
-            started(c, "restart", "went-on", program=debtor)
+            assert refusal(c, "went-on", program=debtor) == "undeclared"
+            assert refusal(c, "went-on", "--finish-within", 1, program=debtor) == "held"
             entry, = owed(c, "went-on")["swaps"]
             assert entry == {"id": 5, "program": "ended", "unlisted": 3, "unreported": True}
     finally:
@@ -149,6 +154,7 @@ def test_a_working_folder_waits_until_every_host_knows_of_it(tmp_path):
         with Site.open(directory, BUILD) as site:
             site.start_all()
             site.cluster.wait_until_protected("old")
+            site.keel("vm", "set", "old", *WORKER)
             for command in (["create", "new"], ["restart", "old"]):
                 with pytest.raises(CommandFailed, match="working folder only after"):
                     site.keel("vm", *command, *options, "--workdir", "/app")

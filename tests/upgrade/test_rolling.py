@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from declarations import BETWEEN_REQUESTS
 from harness import BUILD, CommandFailed, Teller, tally, wait_for
 from harness.cluster import run
 from test_languages import GO
@@ -169,8 +170,11 @@ class Business:
         with open(self.roots / "python/settle.py", "a") as source:
             source.write("# A later release.\n")
         # An old kernel cannot say what its program is owed. The examples ask the bank as they start.
-        with pytest.raises(CommandFailed, match="too old to say"):
-            self.cluster.keel("vm", "restart", "go", program=self.roots / "go/settle")
+        for why in ("nothing says when it is safe to end", "too old to say"):
+            with pytest.raises(CommandFailed, match=why):
+                self.cluster.keel("vm", "restart", "go", program=self.roots / "go/settle")
+            for vm in ("go", "python", "teller"):
+                self.cluster.keel("vm", "set", vm, *BETWEEN_REQUESTS)
         self.operator.restart("python", "--reconciles", "--program", "/usr/bin/python3", "--root",
                               self.roots / "python")
         self.operator.restart("go", "--reconciles", "--program", self.roots / "go/settle", "--env", "NEW=1")
