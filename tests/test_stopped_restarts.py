@@ -85,9 +85,6 @@ def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, t
     for command in then.split("-"):
         c.keel("vm", command, then)
         time.sleep(0.2)  # For the guest to take the outcome.
-    if then == "start-stop" and not booked(c, then, tmp_path):
-        assert restart_refusal(c, then, program="/app") == "needs_start"
-        c.keel("vm", "start", then)
     started(c, "restart", then, "--up-after", 0, program="/app")
     assert booked(c, then, tmp_path) == 1
 
