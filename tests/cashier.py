@@ -10,7 +10,7 @@ from test_languages import GO, SOURCES, output
 from test_owed_swaps import ask, refusal
 from test_restart import keel, start, started
 
-FINISHING = ("--env", "FINISHES=1", *ON_EXIT)  # Without the variable, that is true only of what it has queued.
+FINISHING = ("--env", "FINISHES=1", *ON_EXIT)  # Without the variable, it finishes only what it has queued.
 
 
 @pytest.fixture(scope="module")

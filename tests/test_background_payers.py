@@ -106,7 +106,7 @@ def test_a_request_that_sleeps_between_two_payments_is_not_abandoned(c, root, de
 
 
 @pytest.mark.parametrize("word", ["declared", "acknowledged"])
-def test_a_service_that_has_booked_its_background_payment_needs_an_operators_word(c, root, word):  # noqa: F811
+def test_a_service_that_has_booked_in_the_background_needs_an_operators_word(c, root, word):  # noqa: F811
     till = Cashier(c).create(root, "--env", "FINISHES=1")
     till.ask("/log?alice")
     till.await_console("booked alice")

@@ -104,8 +104,8 @@ def post_one(cluster, program, kind, *options):
     return service
 
 
-@pytest.mark.parametrize("kind", ["calm", "frozen", "single", "java", "edge", "input", "nimble", "late", "tardy",
-                                  "node", "mute", "polled", "parting", "blocked"])
+@pytest.mark.parametrize("kind", ["calm", "frozen", "single", "java", "edge", "input", "nimble", "late",
+                                  "tardy", "node", "mute", "polled", "parting", "blocked"])
 def test_a_swap_that_is_posted_at_sigterm_is_owed(steady_cluster, program, kind):
     service = post_one(steady_cluster, program, kind)
     assert refusal(steady_cluster, service.name, program=program) == "undeclared"

@@ -91,7 +91,8 @@ def summary(listing):
 @pytest.mark.parametrize("declared, why, stopped", [
     ((), "nothing says when it is safe to end", "undeclared"),
     (BETWEEN_REQUESTS, "number 1 at default, 2 at default", "needs_start")], ids=["undeclared", "declared"])
-def test_a_restart_is_refused_until_the_running_programs_swaps_are_acknowledged(c, debtor, declared, why, stopped):
+def test_a_restart_is_refused_until_the_running_programs_swaps_are_acknowledged(
+        c, debtor, declared, why, stopped):
     """The declaration is false of it, and Keel can see that."""
     start_owing(c, "running", debtor, 2, *declared)
     refused = start(c, "restart", "running", "--up-after", 0, program=debtor)

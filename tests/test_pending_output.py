@@ -157,7 +157,8 @@ def test_a_rollout_does_not_blame_its_release_for_it(c, till, tmp_path):
 @pytest.fixture
 def poller(c, root, tmp_path_factory):  # noqa: F811
     with Receiver(c, tmp_path_factory.mktemp("receiver")) as receiver:
-        yield lambda *options, **env: Payer(c, root, receiver.add_outlets(), KINDS["keyed call"] | env, *options)
+        receiver.add_outlets()
+        yield lambda *options, **env: Payer(c, root, receiver, KINDS["keyed call"] | env, *options)
 
 
 @pytest.mark.parametrize("answers", [(), ("GET",)], ids=["timed out", "answered"])

@@ -1,4 +1,4 @@
-"""An ordinary service under load is restarted and rolled out once it is declared, and books all that it paid."""
+"""Once declared, an ordinary service under load is restarted and rolled out, and books all that it paid."""
 
 import random
 import time

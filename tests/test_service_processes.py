@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from declarations import WORKER
 from harness import wait_for
 from test_files import console
 from test_gateway import ask

@@ -1,6 +1,5 @@
-"""Payers that 0.6.0 started are upgraded under load, declared and restarted, and each pays everything once."""
+"""Payers that 0.6.0 started are upgraded under load, declared and restarted, and pay everything once."""
 
-import re
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -14,7 +13,8 @@ from test_services import parsed
 from upgrade.customers import Customers
 from upgrade.servers import H1, H2, H3, HOSTS
 from upgrade.test_calls_and_backups import KEYED
-from upgrade.test_rolling import PLACES, WITH_LEDGER, Operator, exported_file, level, roots, site  # noqa: F401
+from upgrade.test_rolling import (PLACES, WITH_LEDGER, Operator, exported_file, level,  # noqa: F401
+                                  roots, site)
 
 ON_REQUEST = "pays=on-request"
 
@@ -52,12 +52,11 @@ def add_outlets(site, tables):  # noqa: F811
 
 def undeclared(c):
     """The VMs that `keel status` asks to have declared."""
-    lines = [line for line in keel(c, "status").stdout.splitlines() if "safe" in line]
-    return {vm["name"] for vm in c.keel("vm", "list")["vms"]} & set(re.findall(r"[\w-]+", " ".join(lines)))
+    return set(c.keel("status")["undeclared_payers"])
 
 
 @pytest.mark.parametrize("site", ["0.6.0"], indirect=True)
-def test_running_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, tmp_path):  # noqa: F811
+def test_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, tmp_path):  # noqa: F811
     c, operator = site.cluster, Operator(site)
     cashier = ["--root", root, "--program", "/cashier", "--disk", 64, "--memory", 128, "--http", 8080]
     programs = {"go": "/settle", "teller": site.build / "guests/settle", "keyed": "/cashier",
@@ -67,7 +66,7 @@ def test_running_payers_are_upgraded_declared_and_restarted(site, roots, root, d
         site.keel("vm", "create", vm, *PLACES, *options)
 
     def run_payroll(run):
-        started(c, "restart", "payroll", "--run", run, "--", f"swap=wages-{run}", "exit=0")
+        started(c, "restart", "payroll", "--run", run, "--", f"pay=wages-{run}", "exit=0")
 
     with Receiver(c, tmp_path) as bank, ExitStack() as load:
         add_outlets(site, bank.table("plain") + bank.table("keyed", KEYED))
@@ -80,7 +79,8 @@ def test_running_payers_are_upgraded_declared_and_restarted(site, roots, root, d
             site.keel("vm", "label", vm, ON_REQUEST)
         create("sweeper", *cashier)
         Cashier(c, "sweeper").ask("/transfer")
-        create("payroll", "--program", STARTER, "--kind", "job", "--run", "january", "--", "swap=wages-january")
+        create("payroll", "--program", STARTER, "--kind", "job", "--run", "january", "--",
+               "pay=wages-january")
         create("debtor", "--program", debtor, "--http", 8080, "--restart", "always")
         ask(c, "debtor", "/post?2")
         c.wait_for_vm("debtor", lambda vm: vm["swaps_answered"] == 2)
@@ -117,7 +117,7 @@ def test_running_payers_are_upgraded_declared_and_restarted(site, roots, root, d
             operator.settle()
 
         assert start(c, "restart", "payroll", "--run", "february").returncode == REFUSED  # It is unfinished.
-        assert c.send("payroll", "do swap=taxes-january") == "1"
+        assert c.send("payroll", "do pay=taxes-january") == "1"
         c.wait_for_vm("payroll", lambda vm: vm["swaps_answered"] == 2)
         c.send("payroll", "then exit=0")
         c.wait_for_vm("payroll", lambda vm: vm["state"] == "exited")

@@ -39,7 +39,8 @@ class Line:
     """Of a program's book.
 
     started: a new program. began: a run, whose text is its request. told: a response to one of its legs.
-    answered: its end. owed: an entry of the owed list, whose text is the outcome. read: one that holds nothing.
+    answered: its end. owed: an entry of the owed list, whose text is the outcome. read: an entry that
+    holds nothing up.
     """
     vm: str
     kind: str
