@@ -1,0 +1,42 @@
+# Tests that were replaced in 0.7.0
+
+## Ending a program that has paid
+Up to 0.6.0 Keel guessed whether a program had finished its transfers. Now [its release declares that](../../docs/guide/ending.md), and anything else is refused.
+On a prototype of that rule, about half of the tests nearest to it failed. They were sorted in three ways:
+
+- One that only happens to end a program got a declaration in its set-up, and kept its checks. The declaration had to be true of the guest. The harness has no default,
+  since that would hide refusals.
+- One that expected a background payer's plain restart to pass now expects the refusal. It has a declared twin that must pass with the same books, or refusing everything would pass too.
+- One that pinned a guess was merged into a test of the rule that runs the same kind of program.
+
+Some tests declare what is false on purpose, and say so. They show what Keel can still see for itself: an unread outcome, or a payment outside any request.
+
+Five guests had no true declaration, so they learnt to finish at `SIGTERM`: cashier.go and ponderer.go with `$FINISHES`, sweeper.go, and the graceful clerks, which had finished only
+their timers' payments. The Java clerk also had to exit with 0, where a JVM gives 143.
+
+| Was | Is | Why it is as strict |
+|---|---|---|
+| `check_books` of test_owed_swaps.py let eight swaps be neither booked nor owed, if they were listed as `read` | No such allowance. If an ended program is owed any swap, the list must account for exactly all | Stricter |
+| `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books`: held only if something was unread | `..._is_ended_only_when_told`: refused, and always held when forced. The graceful manner also passes a plain restart, as `on-exit`, with full books and an empty list | The same books. The graceful one no longer needs forcing |
+| `test_one_that_ignores_sigterm_is_killed_with_true_books`, `test_a_slow_bank_does_not_prolong_the_grace_for_ever`: the ledger had every swap, because swaps were held back before a kill | The owed list has every swap | Swaps are no longer held back, since that could split a transfer. Nothing may be missing from the list |
+| `test_a_service_that_exits_with_calls_in_flight_holds_its_successor`: forced | A plain restart, under a false `on-exit` | The same hold, in the harder case |
+| `test_a_service_that_is_owed_an_outcome_is_ended_only_when_told` | Refused undeclared, and again under a false `between-requests` | One more refusal |
+| `test_a_program_with_the_devices_that_always_has_a_swap_open_is_restarted` checked nothing but the exit code | Refused; held when forced, with an exact count. Its twins are `test_a_restart_under_load_fails_no_request` and the program that swaps at `SIGTERM` | It used to pass the restart that debits twice |
+| `test_the_grace_stands_still_for_it`, and the other tests of a grace that stood still | `test_a_program_that_waits_for_it_outlasts_its_grace`, with the same silences: `on-exit` passes, and undeclared is held | Both must have booked everything |
+| `test_an_unanswered_poll_does_not_stop_the_grace`, which was expected to fail | It passes, declared | The same check |
+| `test_no_delete_prune_or_restart_drops_it_and_the_status_names_it` ended with a plain delete | In the background, that needs an acknowledgement. For a request, declared, it does not | Each guard is tried both ways |
+| test_quiet_moments.py: an outcome that was read and never booked "holds nothing up", and a successor's repeat of it was expected to fail | `test_an_outcome_that_was_read_and_never_booked_holds_the_next_program` in test_background_payers.py, for a restart, a kill and a crash | The successor would pay again, and must not begin |
+| Its tests of reads between two payments, test_slow_reads.py and test_open_error_pages.py | `test_reads_between_two_payments_are_no_moment_to_end_a_service`: silent reads, polls of 0, 0.2 and 1 s, 408, 504, and error pages of 12,000 bytes | Restart and delete are refused for each, and the declared twin must make the credit. Dropped are four ways to prime the guess: earlier slow reads, another client's read, a read beside the debit, and a client's timeout. Nothing looks at reads now |
+| Its tests of polls beside or after a booked payment, and of a write before a background call; the test of news in test_slow_reads.py | The last two tests of test_background_payers.py, and `..._needs_an_operators_word` | The same books once declared, and a refusal before. Polls of 0.2 s, which were expected to fail, pass |
+| `test_a_worker_that_has_finished_its_transfer_is_deleted` waited for Keel to guess so | It is kept until an acknowledgement. A declared twin is deleted with none | The same payments |
+| `test_a_service_is_kept_while_a_request_pauses_between_its_swaps` deleted it after `vm abandon` | It is still kept then | The handler runs on |
+| test_plain_restarts.py: no option | Restart and rollout are refused under load, and then pass under each declaration | The same books |
+| test_clerks.py forced all but the last restart, and accepted a hold whenever something was owed | Graceful clerks get plain restarts, and may not be held. Abrupt ones must be refused, and then held | Each outcome is now prescribed |
+| `test_a_call_whose_timeout_falls_into_a_stop_is_owed_until_its_retry`: the restart waited for the retry | It is refused, and passes after the retry and an acknowledgement | The same ledger. Its `on-exit` twin is in test_stopped_restarts.py |
+| test_stopped_restarts.py: a restart waited for a service that computes or retries | Refused undeclared, and waited for as `on-exit`, even while stopped | The same ledgers |
+| `test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed` named what each of 14 ways to wait left owed | All 14 are refused, and when forced must list every swap. `on-exit` passes for the one that finishes, and holds the five that exit before they read | No way to wait is excused |
+| upgrade/test_old_reads.py | Refused undeclared, and waited for as `on-exit` | It now checks the credit of a restart in mid-transfer |
+| `test_an_old_kernels_silence_is_not_taken_for_nothing_owed` let one acknowledgement excuse later swaps | Refused, and held when forced | Stricter |
+| A copy whose original had an open swap was restarted with `--kill` (test_import.py) | It is held until an acknowledgement | Stricter |
+| `test_calls_for_the_primary_follow_a_vm_that_keeps_moving` paid at each start | It also acknowledges that | One more call that must follow the VM |
+| The independent check of transfers accepted a payment that was listed only as `read` | It does not. A new check demands that every payment of a transfer that was cut off is owed, booked or not, and has its own forgery | Stricter |
