@@ -2,7 +2,6 @@
 
 import pytest
 
-from declarations import WORKER
 from harness import BUILD, CommandFailed
 from test_restart import STARTER, hash_of
 from upgrade.servers import Site, erase_data, write_folders
@@ -26,11 +25,9 @@ def test_a_restart_keeps_the_arguments_of_a_released_vm(released, tmp_path):  # 
             site.start_all()
             for vm, arguments in ARGUMENTS.items():
                 assert ask(site, vm, "count") == "2"
-                site.keel("vm", "set", vm, *WORKER)
                 site.keel("vm", "restart", vm, "--program", STARTER)
                 assert ask(site, vm, "arguments") == hash_of(arguments)
             assert ask(site, "altered", "count") == "2"
-            site.keel("vm", "set", "altered", *WORKER)
             with pytest.raises(CommandFailed, match="give them again"):
                 site.keel("vm", "restart", "altered", "--program", STARTER)
             assert ask(site, "altered", "count") == "3"
