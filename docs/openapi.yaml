@@ -294,7 +294,7 @@ paths:
         - $ref: "#/components/parameters/argv"
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
-        - {name: once, in: query, description: "Run no job that the VM has run. The current or the withdrawn one is only loaded, and any other gets 409", schema: {type: boolean, default: false}}
+        - {name: once, in: query, description: Answer 409 for a job without a `run`, schema: {type: boolean, default: false}}
         - {name: kill, in: query, description: End an unfinished job or a stopped program that cannot end by itself, schema: {type: boolean, default: false}}
         - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
         - {name: rollout, in: query, description: The revision of the rollout that sends it, schema: {type: integer, minimum: 0}}
@@ -314,6 +314,9 @@ paths:
         - {name: grace_ms, in: query, description: From SIGTERM until the old program is killed, schema: {type: integer, minimum: 0, maximum: 3600000, default: 30000}}
         - {name: back, in: query, description: A kept release to start in place of the body, schema: {type: integer}}
         - {name: finish_within_ms, in: query, description: Without it the answer is 429 while the old program waits for a swap's outcome, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
+        - {name: keep, in: query, description: "With `back`: a JSON list of paths at or below which the guest's files stay", schema: {type: string}}
+        - {name: overwrite, in: query, description: "With `back`: a JSON list of paths at which the guest's files give way", schema: {type: string}}
+        - {name: old_restarts_settled, in: query, description: Confirms for good that no restart from below level 8 will be repeated, schema: {type: boolean, default: false}}
         - {name: whole_root, in: query, description: Remove the old release's files that the root lacks, schema: {type: boolean, default: false}}
         - {name: root, in: query, description: The id of the root of which the body holds the differences, schema: {type: string}}
         - {name: request, in: query, description: Tells a repeat from a second restart, schema: {type: string}}
@@ -420,29 +423,6 @@ paths:
       summary: Take the swaps up to an id off that list
       parameters: [{name: acknowledge, in: query, required: true, schema: {type: integer, minimum: 0}}]
       responses: *owed
-  /v1/vms/{vm}/withdrawn:
-    parameters: *vm
-    get:
-      operationId: showWithdrawn
-      summary: Show the job from which the VM has gone back
-      parameters: [{name: salt, in: query, schema: {type: string}}]
-      responses:
-        "200":
-          description: It has the fields of a VM's program, or is null if there is no such job
-          content: {application/json: {schema: {type: object, properties: {program: {type: [object, "null"]}}}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/vms/{vm}/precedent:
-    parameters: *vm
-    post:
-      operationId: findPrecedent
-      summary: Say which release has done a job's work before
-      description: It changes nothing. Only `keel apply` makes `task` and the body, which stand for the job.
-      parameters: [{name: task, in: query, schema: {type: integer, minimum: 0}}]
-      responses:
-        "200":
-          description: The release, if any
-          content: {application/json: {schema: {type: object, properties: {precedent: {enum: [none, current, unfinished, withdrawn, earlier, unknown, suspected]}}}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/files:
     parameters: *vm
     post:
@@ -1305,7 +1285,7 @@ components:
     health: {name: health, in: query, description: "A path, or empty for none", schema: {type: string}}
     restart: {name: restart, in: query, schema: {enum: [never, on-failure, always]}}
     kind: {name: kind, in: query, description: Of a program without a port, schema: {enum: [job, worker, ""]}}
-    run: {name: run, in: query, description: The name of a job's run, schema: {$ref: "#/components/schemas/Name"}}
+    run: {name: run, in: query, description: The name of the run. It makes the program a job, schema: {$ref: "#/components/schemas/Name"}}
     own_grace_ms: {name: own_grace_ms, in: query, description: "The grace that this release gets from a later restart without `grace_ms`, or empty for the default", schema: {type: string}}
     reconciles: {name: reconciles, in: query, description: The program sees to earlier programs' swaps itself, schema: {type: boolean}}
     safe_to_end: {name: safe_to_end, in: query, description: "When a program that has paid may be ended, or empty to withdraw that", schema: {enum: [between-requests, on-exit, ""]}}
@@ -1384,7 +1364,7 @@ components:
             kept: {type: boolean, description: The present release could be started again}
             kind: {enum: [job, worker, null]}
             run: {type: [string, "null"], description: A name that Keel made begins with _}
-            not_run: {type: boolean, description: That run or an undeclared job's work had started before this release was loaded}
+            not_run: {type: boolean, description: That run had started before this release was loaded}
             reconciles: {type: boolean}
             safe_to_end: {enum: [between-requests, on-exit, null]}
             own_grace_ms: {type: integer}

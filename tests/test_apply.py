@@ -14,6 +14,7 @@ import pytest
 from harness import BUILD, CommandFailed
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
+from test_restart import keel
 from upgrade.test_rolling import exported_file
 
 USAGE, REFUSED, UNKNOWN, INTERRUPTED = 2, 3, 5, 130
@@ -30,20 +31,24 @@ def write_vms(folder, **keys):
             return "{" + ", ".join(f"{toml(key)} = {toml(item)}" for key, item in value.items()) + "}"
         return json.dumps(value)
 
-    lines = "".join(f"{key} = {toml(value)}\n" for key, value in keys.items())
+    lines = "".join(f"{key} = {toml(value)}\n" for key, value in keys.items() if value is not None)
     (folder / "vms.toml").write_text("[[vm]]\n" + lines)
     return folder / "vms.toml"
 
 
 @pytest.fixture
 def declare(tmp_path):
-    """declare(name="teller", count=3) writes the file. `settle2` differs from `settle` only as a file."""
+    """declare(name="teller", count=3) writes the file. `settle2` differs from `settle` only as a file.
+
+    The guests pay only for a request, unless a test's arguments make them. None leaves a key out.
+    """
     for guest in ("settle", "tenant", "starter"):
         shutil.copy(BUILD / "guests" / guest, tmp_path)
     (tmp_path / "settle2").write_bytes((tmp_path / "settle").read_bytes() + b"2")
 
     def write(**keys):
-        return write_vms(tmp_path, **{"name": "teller", "program": "settle", "memory": 16} | keys)
+        return write_vms(tmp_path, **{"name": "teller", "program": "settle", "memory": 16,
+                                      "safe_to_end": "between-requests"} | keys)
     return write
 
 
@@ -106,7 +111,7 @@ def test_nothing_is_deleted_or_restarted_unasked(c, declare):
     ({"labels": {"app": "a b"}}, "labels"), ({"env": {"KEEL_X": "1"}}, "KEEL_"), ({"env": {"N": 1}}, "env.N"),
     ({"secrets": {"TOKEN": "hunter2"}}, "secrets.TOKEN"), ({"health": "/ok"}, "needs an HTTP port"),
     ({"http": 80, "health": "ok"}, "begins with /"), ({"concurrency": 0}, "from 1 to 2048"),
-    ({"kind": "chore"}, "job or worker"), ({"run": "may"}, "only a job"),
+    ({"kind": "chore"}, "job or worker"), ({"kind": "worker", "run": "may"}, "only a job"),
     ({"labels": {"keel.rollout": "1"}}, "a rollout sets")], ids=str)
 def test_a_mistake_in_the_file_is_named_and_changes_nothing(c, declare, keys, complaint):
     code, message = refusal(c, "apply", declare(**keys))
@@ -196,7 +201,7 @@ def test_a_crash_counts_although_a_policy_restarts_the_program(c, declare):
 
 
 def test_a_program_that_was_never_applied_is_put_back_too(c, declare):
-    c.create_vm("teller")
+    c.create_vm("teller", safe_to_end="between-requests")
     command = [BUILD / "bin/keel", "--profile", c.profile, "apply", "--yes", "--watch", "600",
                declare(program="tenant", args=["fragile"])]
     with subprocess.Popen(command) as applying:
@@ -207,7 +212,7 @@ def test_a_program_that_was_never_applied_is_put_back_too(c, declare):
 
 @pytest.mark.parametrize("change", ["a failed rehearsal", "a later crash", "more memory"])
 def test_a_job_that_has_finished_is_not_run_again(c, declare, change):
-    job = {"program": "starter", "args": [f"swap=wages after {change}", "exit=0"]}
+    job = {"program": "starter", "args": [f"pay=wages after {change}", "exit=0"], "safe_to_end": None}
     c.keel("apply", declare(**job), watch=0)
     c.wait_for_vm("teller", lambda vm: vm["state"] == "exited")
     if change == "more memory":
@@ -227,7 +232,7 @@ def test_going_back_to_a_finished_job_returns_its_files_and_runs_nothing(c, tmp_
     shutil.copy(BUILD / "guests/starter", root / "app")
     (root / "version").write_text("1")
     options = "--root", root, "--program", "/app"
-    c.keel("vm", "create", "vm", *options, "--disk", 32, "--no-wait", "--", "swap=bonus", "exit=0")
+    c.keel("vm", "create", "vm", *options, "--disk", 32, "--no-wait", "--", "pay=bonus", "exit=0")
     c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
     (root / "version").write_text("2")
     c.keel("vm", "restart", "vm", *options, "--", "say=hello")
@@ -247,7 +252,7 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
         (root / "payee").write_text(payee)
         files = {"root": "root", "program": "/app", "disk": 32, "memory": 64}
         where = files if has_root else {"program": "starter"}
-        job = declare(name="job", args=[f"swap={payee}", "exit=0"], **where).read_text()
+        job = declare(name="job", args=[f"pay={payee}", "exit=0"], run=payee, **where).read_text()
         path = declare(name="other", program="starter", args=[other])
         path.write_text(job + path.read_text())
         return path
@@ -255,42 +260,50 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
     c.keel("apply", file("alice", "say=1"), watch=0)
     for _ in range(2):
         assert refusal(c, "apply", file("bob", "abort"), yes=True, watch=0)[0] == REFUSED
-    assert "do not run the job again" not in str(c.keel("apply", file("carol", "say=2"), plan=True))
-    assert "do not run the job again" in str(c.keel("apply", file("bob", "say=2"), yes=True, watch=0))
+    assert "not run again" in keel(c, "apply", file("bob", "say=2"), "--yes", "--watch", 0).stderr
     vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
-    assert (vm["program"]["args"][0], vm["swaps_issued"]) == ("swap=bob", 2)
+    assert (vm["program"]["args"][0], vm["swaps_issued"]) == ("pay=bob", 2)
     assert not has_root or exported_file(c, "job", "/payee", tmp_path / "export") == "bob"
     c.keel("apply", file("carol", "say=2"), yes=True, watch=0)
     c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
 
 
-@pytest.mark.parametrize("keys", [{"restart": "on-failure"}, {"restart": "always"}, {"kind": "worker"}],
+@pytest.mark.parametrize("keys", [{"restart": "on-failure"}, {"restart": "always"}, {"kind": "worker"}, {}],
                          ids=str)
-def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, declare, keys):
-    def file(other, **more):
-        args = ["handle-term", f"swap={other}", "sleep=600000", "exit=0"]
-        worker = declare(name="busy", program="starter", args=args, up_after_s=0.1, **keys | more).read_text()
-        path = declare(name="other", program="starter", args=[other])
-        path.write_text(worker + path.read_text())
-        return path
+def test_a_worker_runs_again_when_its_rollout_goes_back(c, declare, keys):
+    def file(other):
+        args = ["handle-term", f"pay={other}", "sleep=600000", "exit=0"]
+        return with_other(declare, other, name="busy", args=args, up_after_s=0.1, safe_to_end="on-exit", **keys)
 
     c.keel("apply", file("say=1"), watch=0)
-    code, message = refusal(c, "apply", file("abort"), yes=True, watch=0)
-    if keys != {"restart": "on-failure"}:
-        assert code == REFUSED and c.vm("busy")["state"] == "running"
-        return
+    assert refusal(c, "apply", file("abort"), yes=True, watch=0)[0] == REFUSED
+    c.wait_for_vm("busy", lambda vm: (vm["state"], vm["swaps_issued"]) == ("running", 3))
+
+
+def with_other(declare, other, **keys):
+    first = declare(program="starter", **keys).read_text()
+    path = declare(name="other", program="starter", args=[other])
+    path.write_text(first + path.read_text())
+    return path
+
+
+def test_an_undeclared_worker_that_a_rollout_has_ended_is_named_as_down(c, declare):
+    def file(other, version, **keys):
+        return with_other(declare, other, name="busy", args=[f"say={version}"], safe_to_end=None, **keys)
+
+    c.keel("apply", file("say=1", 1), watch=0)
+    code, message = refusal(c, "apply", file("abort", 2, kind="worker"), yes=True, watch=0)
+    assert code == REFUSED and "`keel vm set busy --kind worker`" in message
+    code, message = refusal(c, "apply", file("abort", 2, kind="worker"), yes=True, watch=0, kill=True)
     assert code == 1 and "do not run: busy" in message and "Every VM" not in message
-    assert (c.vm("busy")["state"], c.vm("busy")["swaps_issued"]) == ("exited", 2)
-    c.keel("apply", file("say=2"), yes=True, watch=0)
-    for _ in range(2):
-        code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
-        assert code == 1 and "do not run: busy" in message and "`kind`" in message
-    c.keel("apply", file("say=2", memory=32, kind="worker"), yes=True, watch=0)
-    c.wait_for_vm("busy", lambda vm: (vm["state"], vm["swaps_issued"]) == ("running", 4))
+    assert refusal(c, "apply", file("say=1", 1), watch=0)[0] != 0 and c.vm("busy")["state"] == "exited"
+    c.keel("apply", file("say=1", 1, kind="worker"), watch=0)
+    assert c.send("busy", "count") == "1"
 
 
 def job(declare, payee, **keys):
-    return declare(**{"name": "job", "program": "starter", "args": [f"swap={payee}", "exit=0"]} | keys)
+    return declare(**{"name": "job", "program": "starter", "args": [f"pay={payee}", "exit=0"],
+                      "safe_to_end": None} | keys)
 
 
 def swaps_when_it_has_exited(c):
@@ -298,19 +311,19 @@ def swaps_when_it_has_exited(c):
 
 
 def test_a_job_for_a_vm_that_was_stopped_after_its_last_is_not_called_done(c, declare):
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     c.keel("apply", job(declare, "march"), watch=0)
     assert swaps_when_it_has_exited(c) == 1
     c.keel("vm", "stop", "job")
     code, message = refusal(c, "apply", job(declare, "april"), yes=True, watch=0)
-    assert (code, "`kind`" in message, c.vm("job")["program"]["release"]) == (REFUSED, True, 1)
+    assert (code, "`run`" in message, c.vm("job")["program"]["release"]) == (REFUSED, True, 1)
     for _ in range(2):
-        code, message = refusal(c, "apply", job(declare, "april", kind="job"), yes=True, watch=0,
+        code, message = refusal(c, "apply", job(declare, "april", run="april"), yes=True, watch=0,
                                 prune="name=old")
         assert (code, "keel vm start" in message, c.vm("old")["state"]) == (1, True, "running")
     c.call("POST", "/v1/vms/job/start")
     assert swaps_when_it_has_exited(c) == 2
-    assert c.keel("apply", job(declare, "april", kind="job"), watch=0)["changes"] == []
+    assert c.keel("apply", job(declare, "april", run="april"), watch=0)["changes"] == []
 
 
 def test_a_named_run_starts_once_whatever_else_changes(c, declare):
@@ -318,7 +331,7 @@ def test_a_named_run_starts_once_whatever_else_changes(c, declare):
         result = c.keel("apply", job(declare, payee, **keys), yes=True, watch=0)
         return str(result["changes"]), swaps_when_it_has_exited(c)
 
-    assert apply("may")[1] == 1
+    assert apply("may", safe_to_end="on-exit")[1] == 1
     assert apply("may", kind="job", run="may") == (
         str([{"vms": ["job"], "what": ["declare a job whose present run is may"]}]), 1)
     assert apply("may", kind="job", run="again")[1] == 2
@@ -326,12 +339,12 @@ def test_a_named_run_starts_once_whatever_else_changes(c, declare):
     assert ("do not run the job again" in changes, swaps) == (True, 2)
     assert apply("may", kind="job", run="may")[1] == 2
     assert apply("may", kind="job", run="may", memory=32)[1] == 2
-    assert apply("june", kind="job", memory=32)[1] == 3
+    assert apply("june", run="june", memory=32)[1] == 3
 
 
 def test_an_unfinished_job_is_ended_only_by_kill(c, declare):
     def file(release):
-        return declare(name="job", program="starter", kind="job", up_after_s=0.1,
+        return declare(name="job", program="starter", run=release, up_after_s=0.1,
                        args=["sleep=600000", "exit=0"], env={"RELEASE": release})
 
     c.keel("apply", file("1"), watch=0)
@@ -367,7 +380,7 @@ def test_a_vm_that_a_rollout_only_marked_is_not_blamed_for_an_old_crash(c, decla
 
 
 def test_a_restart_that_may_abandon_nothing_leaves_an_open_request_open(c):
-    c.create_vm("slow", guest="starter")
+    c.create_vm("slow", guest="starter", kind="worker")
     with pytest.raises(TimeoutError):
         c.call("PUT", "/v1/vms/slow/inbox/a/1", b"hang", patience=0.3, timeout=0)
     c.wait_for_vm("slow", lambda vm: vm["open_requests"])

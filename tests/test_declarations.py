@@ -46,7 +46,7 @@ def test_other_values_are_refused(c, declare):  # noqa: F811
 def test_a_file_changes_it_with_no_restart(c, declare):  # noqa: F811
     keys = {"name": "filed", "program": "starter", "kind": "worker"}
     for count, when in enumerate(["on-exit", "between-requests", None], 1):
-        file = declare(**keys, **({"safe_to_end": when} if when else {}))
+        file = declare(**keys, safe_to_end=when)
         c.keel("apply", file)
         assert (declared(c, "filed"), c.send("filed", "count")) == (when, str(count))
         assert c.keel("apply", file)["changes"] == []

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import pytest
 
+from declarations import WORKER
 from harness import CommandFailed, wait_for
 from harness.cluster import keel
 from test_files import PYTHON, SERVICE, STARTER, ask, fail_over, python_root, write
@@ -155,7 +156,7 @@ def counted(cluster):
 
 def test_a_large_root_goes_to_a_small_vm_and_back_and_only_differences_travel(cluster, tmp_path):
     root = app_root(tmp_path / "root")
-    cluster.keel("vm", "create", "vm", "--root", root, "--program", "/app", "--memory", 16)
+    cluster.keel("vm", "create", "vm", *WORKER, "--root", root, "--program", "/app", "--memory", 16)
     large = random.Random(1).randbytes(190 << 20)
     (root / "large").write_bytes(large)
     for folder in range(100):
@@ -178,7 +179,7 @@ def test_a_large_root_goes_to_a_small_vm_and_back_and_only_differences_travel(cl
 def test_a_release_that_fails_leaves_both_kept_ones_whole(cluster, tmp_path):
     root = app_root(tmp_path / "root")
     write(root, fee="1", gone="")
-    cluster.keel("vm", "create", "vm", "--root", root, "--program", "/app")
+    cluster.keel("vm", "create", "vm", *WORKER, "--root", root, "--program", "/app")
     first = digests(root)
     write(root, fee="2", added="")
     (root / "gone.py").unlink()
@@ -196,7 +197,7 @@ def test_a_release_that_fails_leaves_both_kept_ones_whole(cluster, tmp_path):
 def test_a_crash_while_files_are_staged_leaves_one_whole_release(cluster, tmp_path):
     root = app_root(tmp_path / "root")
     write(root, a="old", z="old")
-    cluster.keel("vm", "create", "vm", "--root", root, "--program", "/app")
+    cluster.keel("vm", "create", "vm", *WORKER, "--root", root, "--program", "/app")
     old = digests(root)
     write(root, a="new", z="new")
     (root / "large").write_bytes(random.Random(1).randbytes(100 << 20))
@@ -215,7 +216,7 @@ def test_a_crash_while_files_are_staged_leaves_one_whole_release(cluster, tmp_pa
 def test_a_roots_id_is_the_same_from_any_copy(cluster, tmp_path):
     root = app_root(tmp_path / "root")
     write(root / "lib", a="1", b="2")
-    created = cluster.keel("vm", "create", "vm", "--root", root, "--program", "/app")
+    created = cluster.keel("vm", "create", "vm", *WORKER, "--root", root, "--program", "/app")
     copy = tar_with_fixed_times(shutil.copytree(root, tmp_path / "copy"))
     cluster.keel("vm", "restart", "vm", "--root", copy, "--program", "/app")
     assert cluster.vm("vm")["program"]["root"] == created["program"]["root"] is not None

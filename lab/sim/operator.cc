@@ -22,6 +22,12 @@ std::vector<HostId> member_hosts(const VmRecord& record) {
   return hosts;
 }
 
+// A job would have to be killed, and a failed restart would leave it down.
+Environment as_worker(Environment settings) {
+  settings.push_back(fmt::format("{}={}", declared::kKindVariable, declared::kWorker));
+  return settings;
+}
+
 }  // namespace
 
 VmAudit* Operator::find(const std::string& vm) {
@@ -74,16 +80,17 @@ void Operator::create_on(const std::string& vm, ImageSizes sizes, const std::vec
   host.run([=, this, &host] {
     world_.sim.trace("operator: create {} on {}", vm, host.name);
     const NewProgram first = load_program(world_.sim, world_.audit, sizes);
-    host.node().create({.name = vm,
-                        .sizes = sizes,
-                        .hosts = hosts,
-                        .image = first.image,
-                        .program = {.sha256 = first.program.sha256, .environment = choose_settings(vm)},
-                        .executable = first.executable,
-                        .concurrency = vm == world_.habits.service_vm ? kServicePlaces
-                                       : vm.starts_with(kRing)        ? kRingPlaces
-                                                                      : 0},
-                       kIgnore);
+    host.node().create(
+        {.name = vm,
+         .sizes = sizes,
+         .hosts = hosts,
+         .image = first.image,
+         .program = {.sha256 = first.program.sha256, .environment = as_worker(choose_settings(vm))},
+         .executable = first.executable,
+         .concurrency = vm == world_.habits.service_vm ? kServicePlaces
+                        : vm.starts_with(kRing)        ? kRingPlaces
+                                                       : 0},
+        kIgnore);
   });
 }
 
@@ -165,10 +172,7 @@ RestartRequest Operator::restart_request(const std::string& vm, Prelude prelude)
   RestartRequest request{.id = world_.sim.random.next(),
                          .with = load_program(world_.sim, world_.audit, find(vm)->record().sizes, prelude),
                          .finish_within = kDefaultFinishWithin};
-  request.with.program.environment = choose_settings(vm);
-  // A VM's first program is undeclared, so a failed restart may leave that one down.
-  request.with.program.environment.push_back(
-      fmt::format("{}={}", declared::kKindVariable, declared::kWorker));
+  request.with.program.environment = as_worker(choose_settings(vm));
   request.with.up_after = kDefaultUpAfter;
   return request;
 }

@@ -1,8 +1,6 @@
 #include "cli/root_sender.h"
 
 #include "base/codec.h"
-#include "cli/text.h"
-#include "files/release_store.h"
 #include "protocol/limits.h"
 #include "protocol/program/program.h"
 #include "protocol/wire/reasons.h"
@@ -70,27 +68,7 @@ Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files:
   size_t traffic = 0;
   Result<Compared> compared = compare(api, vm, tree, options, traffic);
   if (!compared) return pass_on(compared);
-  const auto is_new = [&](const files::NewItem& given) {
-    return !files::is_named_as_cache(given.item.path) &&
-           std::ranges::binary_search(compared->comparison.wanted, given.item.hash);
-  };
-  return RootCheck{compared->comparison.changes, std::move(compared->comparison.conflicts),
-                   encode(compared->parcel), std::ranges::any_of(compared->parcel.items, is_new)};
-}
-
-Result<> check_files_returned(ApiClient& api, const std::string& vm) {
-  size_t traffic = 0;
-  const auto found = ask<files::Comparison>(api, vm_target(vm) + "/files?compare=true", {}, traffic);
-  // The restart has been made, and a failure here would invite a second.
-  if (!found)
-    fmt::print(stderr, "keel: it is not known whether all of {}'s files went back: {}\n", vm,
-               printable(found.error().message));
-  if (!found || found->conflicts.empty()) return {};
-  // Not a refusal, which would say that nothing was done.
-  return fail(Errc::io,
-              "its old program is back, but not its {}, where the guest has written since. A restart with "
-              "the old root and --overwrite would set that data aside",
-              printable(some_of(found->conflicts)));
+  return RootCheck{compared->comparison.changes, std::move(compared->comparison.conflicts)};
 }
 
 Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions& restart,

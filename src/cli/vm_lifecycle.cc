@@ -32,6 +32,7 @@ struct Options {
   std::optional<std::string> workdir;
   ImageOptions image;
   RootOptions root_options;
+  std::vector<std::string> keep;
   RunOptions run;
   ExposeOptions expose;
   std::optional<Duration> finish_within;
@@ -221,7 +222,9 @@ Result<Json> send_restart(ApiClient& api, Options& options, const RestartOptions
       });
 }
 
-Result<Json> go_back(ApiClient& api, const Json& vm, const Options& options, const RestartOptions& manner) {
+Result<Json> go_back(ApiClient& api, const Json& vm, const Options& options, RestartOptions manner) {
+  manner.keep = options.keep;
+  manner.overwrite = options.root_options.overwrite;
   if (options.release) return api.restart_back(options.spec.name, *options.release, manner);
   const Json& program = vm.at("program");
   if (program.is_null()) return fail(Errc::unavailable, "{}", describe_state(vm));
@@ -237,7 +240,8 @@ Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command,
   if (command.count("--program") == 0 && !options.has_image())
     return fail(Errc::invalid, "give --program, --image, --back or --release");
   if (!options.root_options.overwrite.empty() && !options.brings_files())
-    return fail(Errc::invalid, "--overwrite requires --root or --image");
+    return fail(Errc::invalid, "--overwrite requires --root, --image, --back or --release");
+  if (!options.keep.empty()) return fail(Errc::invalid, "--keep requires --back or --release");
   if (options.has_image() && !has_root(vm))
     return fail(Errc::conflict, "{} was created without a root, so it cannot take an image",
                 options.spec.name);
@@ -262,9 +266,6 @@ Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Option
       options.back ? go_back(api, *vm, options, manner) : go_forward(api, *vm, command, options, manner);
   // The message may quote the new program's console.
   if (!recorded) return reword(recorded.error(), "{}", printable(recorded.error().message));
-  if (options.back && has_root(*vm)) {
-    if (Result<> returned = check_files_returned(api, options.spec.name); !returned) return returned;
-  }
   return settle(cli, api, recorded, options, recorded->at("goal").at("run") ? "running" : "stopped");
 }
 
@@ -483,7 +484,14 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       ->needs("--root");
   restarting
       .add_option("--overwrite", options->root_options.overwrite,
-                  "Lets the root replace this file although the guest has written it; repeat it for more")
+                  "Lets the root or the earlier release replace this file although the guest has written it; "
+                  "repeat it for more")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
+  restarting
+      .add_option(
+          "--keep", options->keep,
+          "On going back, leaves what the guest has written at this path or below; repeat it for more")
       ->type_name("PATH")
       ->allow_extra_args(false);
   add_wait_option(restarting, "--finish-within", options->finish_within,
@@ -502,8 +510,9 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
                                          "The same for the release with this number; safe to repeat")
                              ->type_name("NUMBER")
                              ->excludes(back);
-  const std::set<std::string> manners{"VM",      "--help", "--back",    "--release", "--finish-within",
-                                      "--grace", "--kill", "--timeout", "--no-wait"};
+  const std::set<std::string> manners{"VM",         "--help", "--back",    "--release", "--finish-within",
+                                      "--grace",    "--kill", "--timeout", "--no-wait", "--keep",
+                                      "--overwrite"};
   for (CLI::Option* option : restarting.get_options()) {
     if (!manners.contains(option->get_name())) option->excludes(back)->excludes(release);
   }

@@ -76,10 +76,12 @@ void add_declaration_options(CLI::App& command, Declarations& declarations) {
       .add_option_function<std::string>(
           "--kind",
           [&declarations](const std::string& kind) { declarations.kind = kind == "none" ? "" : kind; },
-          "Without a port: a job, whose runs start at most once, a worker, which can always run again, or "
-          "none")
+          "Without a port: a job, whose runs start at most once, or a worker, which can always run again. "
+          "With none, it is a job unless it has --restart or --safe-to-end")
       ->type_name("KIND");
-  command.add_option("--run", declarations.run, "A name for a job's run. No name starts twice")
+  command
+      .add_option("--run", declarations.run,
+                  "A name for the run, which makes the program a job. No name starts twice")
       ->type_name("NAME");
   command.add_flag_function(
       "--reconciles", [&declarations](int64_t count) { declarations.reconciles = count > 0; },

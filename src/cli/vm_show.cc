@@ -1,6 +1,7 @@
 // keel vm list|show|logs
 #include <cstring>
 
+#include "cli/apply/vm_json.h"
 #include "cli/beyond_cut.h"
 #include "cli/cli.h"
 #include "cli/selector.h"
@@ -133,8 +134,11 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
          fmt::format("{}{}{}", word(release), program.at("kept") ? "" : ", of which the cluster has no copy",
                      previous.is_null() ? "" : "; the one before is " + word(previous))});
   }
-  if (const Json kind = program.value("kind", Json()); !kind.is_null())
+  if (const Json kind = program.value("kind", Json()); !kind.is_null()) {
     rows.push_back({"kind", word(kind) + (kind == "job" ? "; its run is " + word(program.at("run")) : "")});
+  } else if (counts_as_job(program)) {
+    rows.push_back({"kind", "job, since it has no port and nothing says that it may start again"});
+  }
   if (const Json when = program.value("safe_to_end", Json()); !when.is_null())
     rows.push_back({"safe to end", word(when)});
   if (program.value("reconciles", false)) rows.push_back({"reconciles", "yes"});

@@ -71,6 +71,13 @@ std::string stop_parameters(const RestartOptions& options) {
   return query;
 }
 
+// A host of 0.6.0 says only that it does not know the parameter.
+Error blame_older_host(Error error) {
+  if (error.code == Errc::invalid && error.message.ends_with("has no parameter safe_to_end"))
+    error.message += ": this host or the VM's primary is yet to be upgraded";
+  return error;
+}
+
 std::string declaration_parameters(const Declarations& declarations) {
   std::string query;
   if (declarations.kind) query += "&kind=" + url_escape(*declarations.kind);
@@ -405,15 +412,17 @@ Result<Json> ApiClient::restart_vm(const VmSpec& spec, const RestartOptions& opt
 }
 
 Result<Json> ApiClient::restart_back(std::string_view vm, uint64_t release, const RestartOptions& options) {
-  const std::string target =
+  std::string target =
       fmt::format("{}/restart?back={}&{}{}", vm_target(vm), release, new_request(), stop_parameters(options));
+  if (!options.keep.empty()) target += "&keep=" + url_escape(to_text(options.keep));
+  if (!options.overwrite.empty()) target += "&overwrite=" + url_escape(to_text(options.overwrite));
   return call({.method = "POST", .target = target, .timeout = options.timeout}).and_then(body_json);
 }
 
 Result<Json> ApiClient::declare_vm(std::string_view vm, const Declarations& declarations) {
   std::string query = declaration_parameters(declarations);
   if (!query.empty()) query.front() = '?';
-  return json("POST", vm_target(vm) + "/declare" + query);
+  return json("POST", vm_target(vm) + "/declare" + query).map_error(blame_older_host);
 }
 
 Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,

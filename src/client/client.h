@@ -49,10 +49,13 @@ struct RestartOptions {
   bool spare_requests = false;  // Errc::busy, in place of abandoning any that are open after that.
   Duration timeout{};
   std::optional<Duration> grace;  // From SIGTERM until the old program is killed.
-  bool once = false;              // A job that has finished does not run again. It needs level 6.
+  bool once = false;              // A job starts only under a name that it is given.
   bool probe = false;  // Going back only rehearses that release, and sends it a request. It needs level 6.
   bool kill = false;   // It may end an unfinished job, or a stopped program that cannot end by itself.
   std::optional<uint64_t> rollout;  // Its record's revision. A VM that has seen a later one refuses.
+  // For going back: the paths at which the guest's data stays, and those at which it gives way.
+  std::vector<std::string> keep;
+  std::vector<std::string> overwrite;
 };
 
 struct Addressee {

@@ -35,8 +35,8 @@ struct NewItem {
 };
 
 // `copy_out` and `has_copy` are for copying.h. Their errands have a path and a CopyQuestion in place of a
-// parcel. `contents` gives a FileContents.
-enum class Ask : uint8_t { inventory, compare, lay, copy_out, has_copy, contents };
+// parcel.
+enum class Ask : uint8_t { inventory, compare, lay, copy_out, has_copy };
 
 // What becomes of the last release's files that the root does not name.
 enum class Rest : uint8_t {
@@ -55,7 +55,7 @@ inline constexpr std::string_view kWhateverTheContent = "whatever the content";
 
 struct Parcel {
   uint32_t format = kParcelFormat;
-  std::string root;                 // The `contents_of` the whole root.
+  std::string root;                 // Only earlier kernels read it.
   std::optional<std::string> base;  // The release from which it holds the differences.
   Rest rest = Rest::stays;
   std::vector<uint64_t> removed;       // Fingerprints.

@@ -102,14 +102,6 @@ std::string id_of(const Listing& listing) {
   return hex(hash.high64, 16) + hex(hash.low64, 16);
 }
 
-std::string contents_of(Listing listing) {
-  std::erase_if(listing, [](const auto& entry) {
-    return entry.second.is_folder() || parent_of(entry.first).ends_with("/__pycache__");
-  });
-  for (auto& [path, item] : listing) item.mode = 0;
-  return id_of(listing);
-}
-
 std::optional<std::string> database_of(const std::string& path) {
   for (const std::string_view ending : kJournalEndings) {
     if (path.ends_with(ending)) return path.substr(0, path.size() - ending.size());
@@ -233,6 +225,9 @@ void ReleaseStore::borrow(const std::string& path) {
   change([&] { write_state(); });
 }
 
+// Each root that is laid makes the reserve, and since 0.4.0 it writes the keys before that.
+bool ReleaseStore::lacks_spent_keys() { return own("reserve").inode != 0 && own("spent").inode == 0; }
+
 std::set<uint64_t> ReleaseStore::spent(const Listing& shown) {
   if (folder_ == 0) return {};
   std::vector<uint64_t> keys;
@@ -240,6 +235,7 @@ std::set<uint64_t> ReleaseStore::spent(const Listing& shown) {
     keys.resize(volume_.status(file).st_size / sizeof(uint64_t));
     volume_.read(file, 0, {reinterpret_cast<char*>(keys.data()), keys.size() * sizeof(uint64_t)});
   }
+  if (lacks_spent_keys()) keys.push_back(kForgottenKey);
   // An earlier Keel's switch records none, and a file may be removed after its release has left.
   for (const Place& other : places_in(volume_, folder_)) {
     if (!other.name.starts_with(kListingPrefix)) continue;

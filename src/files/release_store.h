@@ -30,9 +30,6 @@ bool is_cache(Volume& volume, std::string_view path, Inode file);
 // In hexadecimal. Times and owners are accidents of how a folder was copied, and are left out.
 std::string id_of(const Listing& listing);
 
-// Likewise, of what the files hold. Modes, folders and Python's caches are such accidents too.
-std::string contents_of(Listing listing);
-
 // Stands for the item's path and content.
 uint64_t key_of(const Item& item);
 // Likewise, for a root's file that the guest had changed when another took its place.
@@ -66,6 +63,13 @@ class ReleaseStore {
     return name == state_.shown && !state_.toward && !state_.unfinished && state_.loans.empty();
   }
 
+  const std::string& shown() const { return state_.shown; }
+  // At rest: the paths at which `show` would leave the guest's data, in place of what the release has there.
+  std::vector<std::string> data_in_way_of(const std::string& name);
+  // Moves the guest's file and its journals to /lost+found, until the shown release is next shown. False if
+  // their names there are taken.
+  bool set_aside(const std::string& path, const Kept& kept);
+
   // For a new disk, whose files have their stamps.
   void record_first(const std::string& name, const Listing& listing);
   // Whether the disk began with no listing, so that a file of the guest's may once have been a root's.
@@ -89,6 +93,9 @@ class ReleaseStore {
   // How many names a switch between two such releases would join or part.
   size_t count_wrong_links(const Listing& from, const Links& before, const Listing& to, const Links& after);
 
+  // Among the spent keys of a disk on which 0.3.0 laid a root: that dropped what the guest had removed from
+  // the listing, and recorded it nowhere.
+  static constexpr uint64_t kForgottenKey = 1;
   // The keys of the files that the guest has removed or renamed. Each switch adds those of the release that
   // it leaves. `shown` is that release's listing as it was shipped.
   std::set<uint64_t> spent(const Listing& shown);
@@ -138,6 +145,7 @@ class ReleaseStore {
   void each_pair(Inode from, Inode to, const VisitPair& visit);
   void collect(const Names& keep);
   bool has_written_journal(const Place& place);
+  bool lacks_spent_keys();
 
   // In linking.cc.
   // Items with the same `size` are to be names of one file, and those with another are not.
@@ -148,6 +156,9 @@ class ReleaseStore {
 
   // In switching.cc.
   void make_room_for_loans(const std::string& name, const Kept& kept);
+  void lend_aside(const std::string& path, const Kept& kept);
+  bool was_only_opened(const Place& place, const Item& item);
+  bool holds_data(const std::string& path, Inode folder);
   void end_loans();
   void switch_to(const std::string& name, const Kept& kept);
   bool is_lent(const std::string& path, const std::optional<std::string>& release) const;

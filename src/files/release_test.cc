@@ -103,10 +103,18 @@ struct Vm {
     return rejection.why;
   }
 
-  void go_back() {
-    std::swap(current, previous.value());
-    show(disk, current);
+  // Returns why it was rejected, if it was.
+  std::string try_to_go_back(const FileChoices& choices = {}) try {
+    Volume volume(disk, Volume::Start::open, no_clock);
+    ReleaseStore store(volume);
+    return_to_release(store, previous.value(), choices, ignore);
+    std::swap(current, *previous);
+    return "";
+  } catch (const Rejection& rejection) {
+    return rejection.why;
   }
+
+  void go_back() { ASSERT_EQ(try_to_go_back({.keep = {"/"}}), ""); }
 
   void as_guest(const std::function<void(Volume&)>& steps) {
     Volume volume(disk, Volume::Start::open, [] { return timespec{1, 0}; });
@@ -189,6 +197,31 @@ TEST(Release, WhereverACrashComesEachKeptReleaseComesBackExactly) {
   }
 }
 
+// The paths that need a choice are exactly those at which the release then lacks an item that the other had
+// not.
+void go_back_and_check_what_was_foreseen(Vm& vm) {
+  std::vector<std::string> foreseen;
+  Listing from;
+  {
+    Volume volume(vm.disk, Volume::Start::open, no_clock);
+    ReleaseStore store(volume);
+    foreseen = store.data_in_way_of(*vm.previous);
+    from = store.listing(vm.current).value();
+  }
+  vm.go_back();
+  Volume volume(vm.disk, Volume::Start::open, no_clock);
+  ReleaseStore store(volume);
+  std::vector<std::string> lacking;
+  const Listing to = store.listing(vm.current).value();
+  for (const auto& [path, item] : to) {
+    const Inode there = place_of(volume, path).inode;
+    if (there == 0 || (from.contains(path) && from[path].hash == item.hash)) continue;
+    if (item.is_folder() ? !volume.is_folder(there) : store.in_slot(item) != 0 && !store.has_content_of(item))
+      lacking.push_back(path);
+  }
+  EXPECT_EQ(foreseen, lacking);
+}
+
 TEST(Release, WhateverTheGuestDoesItsDataStaysAndGoingBackWorks) {
   for (unsigned seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -223,11 +256,13 @@ TEST(Release, WhateverTheGuestDoesItsDataStaysAndGoingBackWorks) {
       }
       const Files before = data();
       if (vm.previous && random() % 3 == 0) {
-        vm.go_back();
+        go_back_and_check_what_was_foreseen(vm);
       } else if (const std::string why = vm.give(random_root(random), {random() % 2 == 0}); !why.empty()) {
-        EXPECT_THAT(why, testing::AnyOf(
-                             HasSubstr("opened for writing"),
-                             HasSubstr(seed % 3 == 0 ? "no list of its first files" : "opened for writing")));
+        EXPECT_THAT(
+            why,
+            testing::ContainsRegex(
+                seed % 3 == 0 ? "opened for writing|no list of its first files|An earlier Keel did not record"
+                              : "opened for writing"));
       }
       EXPECT_EQ(data(), before);
     }
@@ -710,10 +745,15 @@ TEST(Release, TheGuestsOwnHardLinksAndModesStay) {
       const auto check = [&] {
         EXPECT_EQ(vm.status(folder + "book").st_ino, vm.status(folder + "current").st_ino);
         EXPECT_EQ(vm.status("/x").st_ino, vm.status("/y").st_ino);
-        if (maker == Vm::Maker::earlier_keel) return;  // No listing says which modes its root had.
         EXPECT_EQ(vm.status(folder + "book").st_mode, S_IFREG | 0400);
         EXPECT_EQ(vm.status("/x").st_mode, S_IFREG | 0400);
       };
+      if (maker == Vm::Maker::earlier_keel) {  // No listing says which links and modes its root had.
+        EXPECT_THAT(vm.give(root("2")), HasSubstr("did not record"));
+        ASSERT_EQ(vm.give({{"code", "2"}}), "");
+        check();
+        continue;
+      }
       for (const bool whole : {false, true}) {
         ASSERT_EQ(vm.give(root("2"), {.whole = whole}), "");
         check();
@@ -824,23 +864,99 @@ TEST(Release, HardLinksFollowRootsThatDropNamesAndBringThemBack) {
   }
 }
 
-TEST(Release, AHardLinkOnAnEarlierKeelsDisk) {
+TEST(Release, AHardLinkOnAnUnlistedDiskIsPartedOnlyOnceItIsNamed) {
+  const std::vector<TarEntry> apart{{"books/a", "head"}, {"books/b", "head"}};
   Vm vm({{"books/a", "head"}, {"books/b", "books/a", 0}}, Vm::Maker::earlier_keel);
   vm.write("/books/log", "row");
-  vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/books/a").inode, {S_IFREG | 0400}); });
-  ASSERT_EQ(vm.give({{"books/a", "head"}, {"books/b", "head"}}), "");
-  // An open bug: nothing tells this link from one of the guest's.
-  const nlink_t names = vm.status("/books/a").st_nlink;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, 1), "names");
+  for (const char* code : {"1", "2"}) {
+    EXPECT_THAT(vm.give(apart), HasSubstr("/books/a, /books/b"));
+    ASSERT_EQ(vm.give({{"code", code}}, {.overwrite = {"/code"}}), "");
+  }
+  EXPECT_EQ(vm.status("/books/a").st_nlink, 2);
+  ASSERT_EQ(vm.give(apart, {.overwrite = {"/books/b"}}), "");
+  EXPECT_EQ(vm.status("/books/a").st_nlink, 1);
 }
 
-TEST(Release, TheGuestsModeOnAnEarlierKeelsDisk) {
-  Vm vm({{"book", ""}}, Vm::Maker::earlier_keel);
+TEST(Release, AModeOnAnUnlistedDiskIsChangedOnlyOnceItIsNamed) {
+  const std::vector<TarEntry> root{{"book", ""}, {"other", ""}};
+  Vm vm(root, Vm::Maker::earlier_keel);
+  const mode_t shipped = vm.status("/book").st_mode;
   vm.as_guest([](Volume& volume) { volume.set(place_of(volume, "/book").inode, {S_IFREG | 0400}); });
-  ASSERT_EQ(vm.give({{"book", ""}}), "");
-  // An open bug: nothing tells this mode from one that the last root had, and the new one is to change.
-  const mode_t mode = vm.status("/book").st_mode;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mode, S_IFREG | 0400), "mode");
+  for (const char* code : {"1", "2"}) {
+    EXPECT_THAT(vm.give(root), HasSubstr("the mode of /book."));
+    ASSERT_EQ(vm.give({{"code", code}}), "");
+  }
+  EXPECT_EQ(vm.status("/book").st_mode, S_IFREG | 0400);
+  ASSERT_EQ(vm.give(root, {.overwrite = {"/book"}}), "");
+  EXPECT_EQ(vm.status("/book").st_mode, shipped);
+  EXPECT_EQ(vm.give({{"book", "", S_IFREG | 0600}}), "");
+}
+
+// As 0.3.0 leaves a disk on which it has laid a root.
+void forget_removed_file(Vm& vm, const std::string& path) {
+  Volume volume(vm.disk, Volume::Start::open, no_clock);
+  ReleaseStore store(volume);
+  for (const std::string& release : {vm.current, *vm.previous}) {
+    Listing listing = store.listing(release).value();
+    listing.erase(path);
+    store.write_listing(release, listing);
+  }
+  const Inode hidden = volume.hidden_folder();
+  volume.change([&] {
+    volume.remove({hidden, "spent", volume.find(hidden, "spent")});
+    volume.free_orphans([](Inode) { return false; });
+  });
+}
+
+TEST(Release, ABatchThatAListingHasForgottenComesAgainOnlyIfItIsNamed) {
+  const std::vector<TarEntry> root{{"spool/jan", "pay"}, {"lib/old", ""}};
+  for (const bool goes_back : {false, true}) {
+    Vm vm(root, Vm::Maker::now);
+    vm.remove("/spool/jan");
+    ASSERT_EQ(vm.give({{"spool/feb", "fills the gap"}, {"note", "read"}}), "");
+    forget_removed_file(vm, "/spool/jan");
+    vm.remove("/note");
+    if (goes_back) vm.go_back();
+    for (const char* name : {"lib/1", "lib/2"}) {
+      EXPECT_THAT(vm.give(root), HasSubstr("adds /spool/jan."));
+      ASSERT_EQ(vm.give({{name, "new"}}), "");
+    }
+    ASSERT_EQ(vm.give(root, {.overwrite = {"/spool/jan"}}), "");
+    EXPECT_EQ(vm.files()["/spool/jan"], "pay");
+  }
+}
+
+TEST(Release, GoingBackNeedsAChoiceWhereTheGuestsDataIsInTheWay) {
+  Vm vm{{"fee", "1"}, {"data/ledger", ""}, {"code", "1"}};
+  const std::vector<TarEntry> later{{"fee", "100"}, {"data/ledger", "head"}, {"code", "2"}};
+  vm.give(later);
+  for (const char* path : {"/fee", "/fee-wal", "/data/ledger"}) vm.write(path, "101");
+  std::map<std::string, Files> expected{{vm.current, vm.files()}};
+  EXPECT_THAT(vm.try_to_go_back(), HasSubstr("its own /data/ledger, /fee,"));
+  EXPECT_THAT(vm.try_to_go_back({.keep = {"/dat"}, .overwrite = {"/fee"}}),
+              HasSubstr("its own /data/ledger,"));
+  EXPECT_EQ(vm.files(), expected[vm.current]);
+
+  const FileChoices choices{.keep = {"/data"}, .overwrite = {"/fee"}};
+  Files& earlier = expected[*vm.previous] = vm.files();
+  earlier["/fee"] = earlier["/code"] = "1";
+  earlier.erase("/fee-wal");
+  vm.disk.watch = [&](const SparseDisk& crashed) {
+    for (const auto& [release, files] : expected) {
+      SparseDisk disk = crashed;
+      Volume volume(disk, Volume::Start::open, no_clock);
+      ReleaseStore store(volume);
+      return_to_release(store, release, choices, ignore);
+      ASSERT_EQ(files_on(disk), files);
+    }
+  };
+  ASSERT_EQ(vm.try_to_go_back(FileChoices::from_text(choices.text())), "");
+  vm.disk.watch = nullptr;
+  EXPECT_EQ(vm.files(), earlier);
+  EXPECT_THAT(vm.give({{"fee", "100"}}), HasSubstr("the guest changed /fee"));
+  ASSERT_EQ(vm.try_to_go_back(), "");
+  EXPECT_EQ(vm.files(), expected[vm.current]);
+  expect_sound(vm.disk.disk);
 }
 
 TEST(Release, AComparisonNamesWhatTheGuestsDataKeptFromGoingBack) {

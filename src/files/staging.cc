@@ -6,7 +6,6 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
-#include "protocol/program/file_contents.h"
 
 namespace keel::files {
 namespace {
@@ -34,6 +33,9 @@ uint64_t folder_key(const std::string& path, Past past) {
 // For a name of a hard link that either an earlier Keel or the guest has made.
 uint64_t unclear_link_key(const std::string& path) { return hash64("unclear link", hash64(path)); }
 
+// For a path whose mode either a root or the guest has set, on a disk that had no listing to tell.
+uint64_t unclear_mode_key(const std::string& path) { return hash64("unclear mode", hash64(path)); }
+
 // For a name of a root's hard link that the next root lacked. It stays if the guest has written the file.
 uint64_t dropped_link_key(const std::string& path) { return hash64("dropped link", hash64(path)); }
 
@@ -45,12 +47,13 @@ class Staging {
     if (parcel.base && *parcel.base != errand.current) throw Rejection{kChangedMeanwhile};
     show_release(store_, errand.current, [](const std::string&) {});
     observe();
-    if (errand.ask != Ask::contents) write_base();  // Every restart asks that, also on a full disk.
+    write_base();
     list_next();
-    if (errand.ask != Ask::contents) settle_unclear_links();
+    claim_what_was_passed_over();
+    settle_unclear_links();
+    settle_unclear_modes();
     recall_dropped_links();
     list_next_links();
-    if (errand.ask == Ask::contents) return;  // The guest's data is no part of those.
     refuse_what_may_be_spent();
     claim_what_gives_way();
     store_.write_shipped(errand.current, shipped_);
@@ -61,12 +64,6 @@ class Staging {
     Inventory inventory{errand_.current};
     for (const auto& [path, item] : base_) inventory.fingerprints.push_back(fingerprint_for_sender(item));
     return inventory;
-  }
-
-  FileContents contents() {
-    std::optional<Listing> before = errand_.previous ? store_.listing(*errand_.previous) : std::nullopt;
-    if (before) store_.restore_shipped(*errand_.previous, *before);
-    return {contents_of(base_), before ? contents_of(*before) : "", contents_of(next_), parcel_.root};
   }
 
   Comparison compare() {
@@ -138,6 +135,20 @@ class Staging {
 
   bool is_unclear_link(const std::string& path) const { return spent_.contains(unclear_link_key(path)); }
 
+  // An earlier Keel's files in a folder that the guest may have moved, now that a root has them there too.
+  void claim_what_was_passed_over() {
+    for (const auto& [path, given] : given_) {
+      const Inode file = at(path).inode;
+      if (file == 0 || volume_.is_folder(file) || volume_.stamp(file) != Volume::kNoHash) continue;
+      claim(path, file);
+      if (!S_ISREG(base_[path].mode)) continue;
+      spent_.insert(unclear_mode_key(path));
+      if (!has_other_names(file)) continue;
+      linked_[path] = file;
+      spent_.insert(unclear_link_key(path));
+    }
+  }
+
   // To part the guest's link would split its data, and to keep a root's would mix two files. So a root that
   // has them apart must say so.
   void settle_unclear_links() {
@@ -175,6 +186,23 @@ class Staging {
         "the root has separate files at " + some_of(paths) +
         ", which are hard links on the VM's disk. An earlier Keel did not record whether a root or the guest "
         "made them. Link them in the root to keep that, or name one to overwrite to part them"};
+  }
+
+  // To reset the guest's mode could open a private file, and to keep a root's would ignore the new one's.
+  void settle_unclear_modes() {
+    std::vector<std::string> paths;
+    for (const auto& [path, given] : given_) {
+      if (spent_.erase(unclear_mode_key(path)) == 0 || !next_.contains(path) || has_new_content(next_[path]))
+        continue;
+      const Inode file = at(path).inode;
+      if (file != 0 && volume_.stamp(file) && volume_.status(file).st_mode != given->item.mode &&
+          std::ranges::count(parcel_.overwrite, given->item.path) == 0)
+        paths.push_back(path);
+    }
+    if (paths.empty()) return;
+    throw Rejection{"the root changes the mode of " + some_of(paths) +
+                    ". An earlier Keel did not record whether a root or the guest set the present one. Give "
+                    "the root that mode, or name the file as one to overwrite"};
   }
 
   // A name that returns is the roots' link again, so that this one can part it.
@@ -280,8 +308,11 @@ class Staging {
     base_links_ = store_.links_of(errand_.current);
     if (!store_.knows_links_of(errand_.current)) {
       base_links_ = surely_shipped(linked);
-      for (const auto& [path, group] : unlisted ? Links() : in_groups(linked)) {
+      for (const auto& [path, group] : in_groups(linked)) {
         if (!base_links_.contains(path)) spent_.insert(unclear_link_key(path));
+      }
+      for (const std::string& path : present) {
+        if (store_.began_unlisted() && S_ISREG(base_[path].mode)) spent_.insert(unclear_mode_key(path));
       }
     }
     linked_ = std::move(linked);
@@ -346,9 +377,10 @@ class Staging {
   }
 
   // Nothing says which files an unlisted disk began with. One that it lacks is surely new only if nothing has
-  // left its folder before the disk got a listing.
+  // left its folder before the disk got a listing. So it is if a listing has forgotten what the guest
+  // removed.
   void refuse_what_may_be_spent() {
-    if (!store_.began_unlisted() || errand_.ask == Ask::inventory) return;
+    if ((!store_.began_unlisted() && !has_forgotten()) || errand_.ask == Ask::inventory) return;
     if (!past_of("")) judge_folders();
     std::vector<std::string> paths;
     for (const auto& [path, given] : given_) {
@@ -366,6 +398,8 @@ class Staging {
         ". The VM's disk has no list of its first files, so that may be a batch which the guest has "
         "paid and removed. Leave it out of the root, or name it as one to overwrite"};
   }
+
+  bool has_forgotten() const { return spent_.contains(ReleaseStore::kForgottenKey); }
 
   // Only once, since each switch leaves gaps of its own and fills others.
   void judge_folders() {
@@ -405,6 +439,7 @@ class Staging {
   // A folder with no stamp and none of the root's files may have taken the place of one that had some.
   bool may_have_lost_a_file(const std::string& path) {
     const Inode folder = at(path).inode;
+    if (has_forgotten()) return !volume_.stamp(folder);  // A later root's file may have filled the gap.
     return (!path.empty() && !volume_.stamp(folder) && !base_.contains(path)) || shows_guests_work(folder);
   }
 
@@ -438,11 +473,7 @@ class Staging {
         base_.erase(path);
         base_changed_ = true;
       }
-      if (file == 0) continue;
-      if (!overwrites) {
-        if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
-        continue;
-      }
+      if (file == 0 || !overwrites) continue;
       if (const auto last = base_.find(path); last != base_.end() && has_new_content(item))
         note_overwritten(last->second, file);
       borrow(path, file);
@@ -660,6 +691,29 @@ void show_release(ReleaseStore& store, const std::string& name, const ReleaseSto
   if (!store.show(name, kept)) throw Rejection{"the disk no longer has the files of this release"};
 }
 
+void return_to_release(ReleaseStore& store, const std::string& name, const FileChoices& choices,
+                       const ReleaseStore::Kept& kept) {
+  show_release(store, std::string(store.shown()), kept);
+  std::vector<std::string> overwritten;
+  std::vector<std::string> undecided;
+  for (std::string& path : store.data_in_way_of(name)) {
+    if (choices.overwrites(path)) {
+      overwritten.push_back(std::move(path));
+    } else if (!choices.keeps(path)) {
+      undecided.push_back(std::move(path));
+    }
+  }
+  if (!undecided.empty()) {
+    throw Rejection{"this release has its own " + some_of(undecided) +
+                    ", where the guest has written since. Go back to it with `--overwrite PATH`, which moves "
+                    "the guest's file to /lost+found, or with `--keep PATH`"};
+  }
+  for (const std::string& path : overwritten) {
+    if (!store.set_aside(path, kept)) throw Rejection{"/lost+found cannot take the guest's " + path};
+  }
+  show_release(store, name, kept);
+}
+
 std::string run_errand(Volume& volume, const Errand& errand, const std::string& name,
                        const ReleaseStore::Kept& kept, const ReleaseStore::Switching& switching) try {
   Decoder decoder(errand.parcel);
@@ -669,7 +723,6 @@ std::string run_errand(Volume& volume, const Errand& errand, const std::string& 
   Staging staging(volume, errand, parcel, switching);
   if (errand.ask == Ask::inventory) return encode(staging.inventory());
   if (errand.ask == Ask::compare) return encode(staging.compare());
-  if (errand.ask == Ask::contents) return encode(staging.contents());
   staging.lay(name, kept);
   return "";
 } catch (const Refusal& refusal) {

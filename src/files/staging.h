@@ -3,6 +3,7 @@
 
 #include "files/parcel.h"
 #include "files/release_store.h"
+#include "protocol/program/file_choices.h"
 
 namespace keel::files {
 
@@ -18,5 +19,9 @@ std::string run_errand(Volume& volume, const Errand& errand, const std::string& 
 
 // Throws Rejection if the disk does not keep it.
 void show_release(ReleaseStore& store, const std::string& name, const ReleaseStore::Kept& kept);
+// The same for a release whose program is to start. It also throws, with the files as they were, if the
+// guest's data is in the way at a path for which `choices` has nothing.
+void return_to_release(ReleaseStore& store, const std::string& name, const FileChoices& choices,
+                       const ReleaseStore::Kept& kept);
 
 }  // namespace keel::files

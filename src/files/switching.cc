@@ -90,13 +90,69 @@ void ReleaseStore::make_room_for_loans(const std::string& name, const Kept& kept
           add_spent(changed_key_of(item->second));
       });
     }
-    state_.loans.push_back({state_.shown, path});
-    change_with_reserve([&] {
-      rename_with_journals(volume_, path, aside);
-      write_state();
-    });
-    kept(aside);
+    lend_aside(path, kept);
   }
+}
+
+void ReleaseStore::lend_aside(const std::string& path, const Kept& kept) {
+  const std::string aside = aside_of(path, state_.shown);
+  state_.loans.push_back({state_.shown, path});
+  change_with_reserve([&] {
+    rename_with_journals(volume_, path, aside);
+    write_state();
+  });
+  kept(aside);
+}
+
+bool ReleaseStore::set_aside(const std::string& path, const Kept& kept) {
+  if (!can_take(volume_, aside_of(path, state_.shown))) return false;
+  // As when a new root overwrites it, the file that the guest has changed may be a batch that it has paid.
+  each_pair(listing_file(state_.shown), 0, [&](const Item* item, const Item*) {
+    if (item->path != path || item->is_folder() || item->size == 0 || !is_used_up(*item)) return;
+    const bool is_emptied = volume_.status(inode_at(volume_, path)).st_size == 0;
+    change_with_reserve([&] { add_spent(is_emptied ? key_of(*item) : changed_key_of(*item)); });
+  });
+  lend_aside(path, kept);
+  return true;
+}
+
+// This foresees what `take_away` and `put_in_place` do. What the release has lent gets its place back anyway.
+std::vector<std::string> ReleaseStore::data_in_way_of(const std::string& name) {
+  std::vector<std::string> paths;
+  each_pair(listing_file(state_.shown), listing_file(name), [&](const Item* last, const Item* item) {
+    if (item == nullptr || (last != nullptr && last->hash == item->hash) || is_lent(item->path, name)) return;
+    const Place place = place_of(volume_, item->path);
+    if (place.inode == 0 || (!item->is_folder() && (in_slot(*item) == 0 || has_content_of(*item)))) return;
+    if (volume_.is_folder(place.inode)) {
+      if (item->is_folder() || (last != nullptr && last->is_folder() && !holds_data(item->path, place.inode)))
+        return;
+    } else if (is_cache(volume_, item->path, place.inode) ||
+               (last != nullptr && (is_untouched(place, last->hash) || was_only_opened(place, *last)))) {
+      return;
+    }
+    paths.push_back(item->path);
+  });
+  return paths;
+}
+
+// A folder of the guest's has no stamp, but neither has a later root's. So an empty one counts as no data.
+bool ReleaseStore::holds_data(const std::string& path, Inode folder) {
+  std::vector<std::pair<std::string, Inode>> entries;
+  volume_.list(folder, 0, [&](const Entry& entry) {
+    if (entry.name != "." && entry.name != "..")
+      entries.emplace_back(path + '/' + std::string(entry.name), entry.inode);
+    return true;
+  });
+  return std::ranges::any_of(entries, [this](const auto& entry) {
+    const auto& [inner, inode] = entry;
+    return volume_.is_folder(inode) ? holds_data(inner, inode)
+                                    : !volume_.stamp(inode) && !is_cache(volume_, inner, inode);
+  });
+}
+
+bool ReleaseStore::was_only_opened(const Place& place, const Item& item) {
+  return !volume_.stamp(place.inode) && volume_.began_as(place.inode) == item.hash &&
+         !has_written_journal(place) && has_content_of(item);
 }
 
 void ReleaseStore::end_loans() {
@@ -200,8 +256,9 @@ bool ReleaseStore::note_if_spent(const Item& item) {
 }
 
 void ReleaseStore::add_spent(uint64_t key) {
+  const std::string keys = (lacks_spent_keys() ? encode(kForgottenKey) : "") + encode(key);
   const Inode spent = make_own("spent", S_IFREG);
-  volume_.write(spent, volume_.status(spent).st_size, encode(key));
+  volume_.write(spent, volume_.status(spent).st_size, keys);
 }
 
 void ReleaseStore::take_away(const Item& item, const std::string& release, const Item* next,
@@ -214,9 +271,7 @@ void ReleaseStore::take_away(const Item& item, const std::string& release, const
   // outlast going back. A journal stays with its database.
   const bool gives_way =
       next != nullptr ? in_slot(*next) != 0 : !state_.unfinished && !database_of(item.path);
-  if (gives_way && !volume_.stamp(place.inode) && volume_.began_as(place.inode) == item.hash &&
-      !has_written_journal(place) && has_content_of(item))
-    volume_.set_stamp(place.inode, item.hash);
+  if (gives_way && was_only_opened(place, item)) volume_.set_stamp(place.inode, item.hash);
   if (!is_untouched(place, item.hash)) {
     if (is_cache(volume_, item.path, place.inode)) return volume_.remove(place);
     if (next == nullptr) kept(item.path);

@@ -67,7 +67,6 @@ Result<std::shared_ptr<const Tree>> Tree::from_tar(Bytes tar, size_t most_bytes)
   auto [listing, inodes] = list_all(volume);
   tree->same_as_ = hard_links(inodes);
   tree->id_ = id_with_links(listing, tree->same_as_);
-  tree->contents_ = contents_of(listing);
   tree->listing_ = std::move(listing);
   return tree;
 }
@@ -80,7 +79,7 @@ Result<Parcel> Tree::differences(const Inventory& inventory, const RootOptions& 
     if (!listing_.contains(path) || listing_.at(path).is_folder())
       return fail(Errc::invalid, "the root has no file {} to overwrite the guest's with", path);
   }
-  Parcel parcel{.root = contents_, .base = inventory.release};
+  Parcel parcel{.base = inventory.release};
   if (options.is_current) parcel.rest = Rest::shrinks;
   std::set<uint64_t> unmatched(inventory.fingerprints.begin(), inventory.fingerprints.end());
   std::set<std::string_view> linked;  // No fingerprint shows that.

@@ -39,7 +39,6 @@ class Tree {
   Listing listing_;
   std::map<std::string, std::string> same_as_;
   std::string id_;
-  std::string contents_;
 };
 
 // Lists the files that `unpack_root` has put on a VM's disk, as its first release. Returns their id.

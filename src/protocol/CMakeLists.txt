@@ -15,7 +15,7 @@ keel_library(keel_protocol
           holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
           program/places.cc holder/primary_admission.cc holder/primary_rollout.cc program/rollout_mark.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
           holder/activity.cc program/secrets.cc program/text_search.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
-          devices/work.cc devices/past_restarts.cc devices/unnamed_restarts.cc
+          devices/past_restarts.cc devices/unnamed_restarts.cc
           devices/debts.cc devices/extensions.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
           devices/debt_list.cc devices/debt_repeats.cc          calls/long_polls.cc holder/deletion.cc holder/restart_turns.cc node/node_asking.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc

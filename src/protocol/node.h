@@ -20,9 +20,6 @@ struct ConsoleEnd;
 struct ConsoleQuery;
 struct ConsoleText;
 struct CopyVerdict;
-namespace work {
-enum class Precedent : uint8_t;
-}
 
 struct NewVm {
   std::string name;
@@ -146,7 +143,6 @@ class Node {
   Result<Releases> releases(VmId vm) const;
   bool knows_restart(VmId vm, uint64_t id) const;  // As the VM's primary: it is past, or under way.
   Result<UnnamedRestarts> unnamed_restarts(VmId vm) const;
-  Result<work::Precedent> precedent_of(VmId vm, uint64_t task, const FileContents& contents) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);
   // These three are as in Primary.

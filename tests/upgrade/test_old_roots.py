@@ -45,6 +45,7 @@ def test_a_released_root_grows_and_takes_copies_once_the_level_has_risen(site, t
     copy_in = ("vm", "cp", tmp_path / "full", "vm:/data/again")
     assert "old_kernel" in refusal(c, *copy_in)
     c.keel(*grow)
+    c.keel("vm", "set", "vm", kind="worker")
     c.keel("vm", "restart", "vm", program="/filer")
     c.keel(*copy_in)
     (root / "added").write_text("new")
@@ -52,6 +53,26 @@ def test_a_released_root_grows_and_takes_copies_once_the_level_has_risen(site, t
     sizes = [int(c.send("vm", f"size {path}")) for path in ("/data/full", "/data/again", "/added")]
     assert sizes == [size, size, 3]
     check_disk(c, "vm", tmp_path / "export")
+
+
+@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
+def test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named(site, tmp_path):  # noqa: F811
+    c, root = site.cluster, filer_root(tmp_path / "root")
+    (root / "data/jan").write_text("alice")
+    (root / "lib").mkdir()
+    (fix := tmp_path / "fix/data").mkdir(parents=True)
+    (fix / "feb").write_text("bob")
+    site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 32, *PLACES)
+    c.send("vm", "take /data/jan")
+    site.keel("vm", "restart", "vm", "--root", fix.parent, "--program", "/filer")
+    upgrade_together(site)
+    c.wait_until_protected("vm", timeout=120)
+    c.keel("vm", "set", "vm", kind="worker")
+    (root / "lib/new").write_text("code")
+    restart = ("vm", "restart", "vm", "--root", root, "--program", "/filer")
+    assert "the root adds /data/jan." in refusal(c, *restart)
+    c.keel(*restart, overwrite="/data/jan")
+    assert [c.send("vm", f"read {path}") for path in ("/data/jan", "/lib/new")] == ["alice", "code"]
 
 
 def test_a_loud_vm_runs_on_both_releases_and_can_be_followed_afterwards(site, tmp_path):  # noqa: F811

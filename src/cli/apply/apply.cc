@@ -7,6 +7,7 @@
 #include "cli/apply/abort.h"
 #include "cli/apply/hostnames.h"
 #include "cli/apply/idle.h"
+#include "cli/apply/jobs.h"
 #include "cli/apply/prune.h"
 #include "cli/apply/rollout.h"
 #include "cli/apply/serving.h"
@@ -43,18 +44,6 @@ Result<> check_way_back(const Plan& plan) {
               "if the new program fails, {} could not go back: the cluster does not keep the release that it "
               "runs now, which is from before an upgrade. To restart it anyway, add --no-way-back",
               without[0]->name);
-}
-
-// The VM would refuse too, but only when its turn has come.
-Result<> check_jobs_have_ended(const Plan& plan) {
-  const auto unfinished = plan.those([](const Step& step) {
-    if (step.deletes()) return is_unfinished_job(step.now);
-    return !step.replaces.empty() && (is_job(step.now) || step.declares) && step.now.at("exit").is_null();
-  });
-  if (unfinished.empty()) return {};
-  return fail(Errc::conflict, reason::kJobUnfinished,
-              "nothing was changed, because the job of {} has not finished. Let it finish, or add --kill",
-              unfinished[0]->name);
 }
 
 Result<> get_consent(const Cli& cli, const std::string& harm) {
@@ -262,6 +251,7 @@ Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options&
   if (const auto stuck = plan.those([](const Step& step) { return !step.obstacle.empty(); }); !stuck.empty())
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
+  if (Result<> safe = check_payers_can_be_ended(plan); !safe && !options.rollout.finish_within_s) return safe;
   if (Result<> free = check_hostnames(crew.api(), plan, options.accept_repeats); !free || options.only_plan)
     return free;
   return (rolls_out ? check_hosts_can_roll_out(crew) : Result<>())

@@ -167,6 +167,8 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.health = in.find<std::string>("health");
   spec.declarations = {in.find<std::string>("kind"), in.find<std::string>("run"),
                        in.find<bool>("reconciles")};
+  if (spec.declarations.run && spec.declarations.kind.value_or("").empty())
+    spec.declarations.kind = declared::kJob;
   spec.declarations.safe_to_end = read_safe_to_end(in);
   spec.up_after = read_wait(in, "up_after_s");
   declared.grace = read_wait(in, "grace_s");
@@ -189,7 +191,9 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
 
 }  // namespace
 
-bool Declaration::is_job() const { return spec.declarations.kind == declared::kJob; }
+bool Declaration::is_job() const {
+  return declared::counts_as_job(host::change_environment({}, host::settings_of(spec)).value());
+}
 
 bool Declaration::runs_again() const {
   return spec.declarations.kind == declared::kWorker || spec.restart == restart_policy::kAlways;

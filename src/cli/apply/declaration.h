@@ -19,7 +19,7 @@ struct Declaration {
   std::optional<Duration> grace;
   WantedHostnames exposed;
 
-  bool is_job() const;
+  bool is_job() const;      // By declaration, or by default.
   bool runs_again() const;  // As a worker, or by its policy.
 };
 

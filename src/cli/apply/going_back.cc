@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "cli/apply/vm_json.h"
-#include "cli/root_sender.h"
 #include "cli/text.h"
 #include "protocol/wire/reasons.h"
 
@@ -23,10 +22,8 @@ Result<> start_base(ApiClient& api, const Json& now, const Mark& mark, const Way
   RestartOptions manner = way.manner;
   manner.rollout = revision;
   manner.grace = grace_for(now, way.graces.contains(vm) ? std::optional(way.graces.at(vm)) : std::nullopt);
-  if (is_unfinished_job(now) && !way.kills_jobs) manner.kill = false;
-  return api.restart_back(vm, mark.release, manner).and_then([&](const Json&) {
-    return has_root(now) ? check_files_returned(api, vm) : Result<>();
-  });
+  if (!may_need_kill(now) || (is_unfinished_job(now) && !way.kills_jobs)) manner.kill = false;
+  return api.restart_back(vm, mark.release, manner).map([](const Json&) {});
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "cli/apply/idle.h"
 
-#include "cli/apply/jobs.h"
 #include "cli/apply/vm_json.h"
 #include "cli/text.h"
+#include "protocol/program/declarations.h"
 
 namespace keel::cli {
 namespace {
@@ -34,12 +34,14 @@ Result<> none_is_left_down(const std::map<std::string, Json>& vms) {
                 some_of(held));
   }
   if (in_doubt.empty()) return {};
-  return fail(
-      Errc::io,
-      "These VMs do not run: {}. Each exited with 0 after a restart's SIGTERM, as a job does that has "
-      "finished, and a worker that has stopped. Declare which it is, with `kind` in the file",
-      some_of(in_doubt));
+  return fail(Errc::io,
+              "These VMs do not run: {}. A restart has ended each, and its program counts as a job, since it "
+              "has no port. Declare whether it is one, with `kind` in the file",
+              some_of(in_doubt));
 }
+
+// Only such a file can give a stopped VM a new run.
+bool is_declared_job(const Step& step) { return step.declared->spec.declarations.kind == declared::kJob; }
 
 bool has_started_its_run(const Json& vm, const Declarations& declared) {
   const Json& program = vm.at("program");
@@ -56,7 +58,7 @@ Result<> check_none_is_left_down(Crew& crew, const Names& vms) {
 Result<> check_all_have_run(Crew& crew, const Plan& plan) {
   const auto steps = plan.those([](const Step& step) {
     if (step.deletes() || step.declared->spec.http_port != 0) return false;
-    return step.declared->is_job() || !step.replaces.empty() || step.has_run ||
+    return is_declared_job(step) || !step.replaces.empty() || step.has_run ||
            (!step.creates() && may_be_unfinished(step.now));
   });
   Names names;
@@ -67,14 +69,16 @@ Result<> check_all_have_run(Crew& crew, const Plan& plan) {
     for (const Step* step : steps) {
       if (!vms.contains(step->name)) return fail(Errc::unknown, "{} was deleted meanwhile", step->name);
       const Json& vm = vms.at(step->name);
-      if (step->declared->is_job() && !has_started_its_run(vm, step->declared->spec.declarations))
+      if (is_declared_job(*step) && !has_started_its_run(vm, step->declared->spec.declarations))
         not_started.insert(step->name);
       if (step->has_run || (!step->replaces.empty() && vm.at("program").value("not_run", false)))
         not_run.insert(step->name);
     }
     if (!not_run.empty())
-      fmt::print(stderr, "keel: not run again, because the job has run before: {}. {}\n", some_of(not_run),
-                 how_to_run_again(vms.at(*not_run.begin())));
+      fmt::print(
+          stderr,
+          "keel: not run again, because the job has run before: {}. To run it again, give it a new `run`\n",
+          some_of(not_run));
     if (not_started.empty()) return {};
     return fail(Errc::io, "These VMs have their jobs, but are stopped: {}. `keel vm start` runs each",
                 some_of(not_started));

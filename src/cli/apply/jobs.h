@@ -1,15 +1,22 @@
-// Whether a file's job has run on its VM before. The VM decides that again at the restart
-// (protocol/devices/work.h), and the plan asks first, so that it can say so before anything has changed.
+// What a file may do to a VM whose program is a job, or has paid. The VM decides that again at its restart,
+// and the plan asks first, so that the command can refuse before anything has changed.
 #pragma once
 
 #include "cli/apply/plan.h"
-#include "cli/root_sender.h"
 
 namespace keel::cli {
 
-std::string how_to_run_again(const Json& vm);
+// These are for a step that has been compared with its VM.
 
-// For a step whose `replaces` is known.
-Result<> compare_with_past_jobs(ApiClient& api, Step& step, const RootCheck& files);
+// Why the file's job cannot be given to the VM, or an empty text.
+std::string obstacle_to_job(const Step& step);
+// What the file says that also holds for the release that it replaces. `is_same_program` includes the files.
+Declarations for_running_release(const Step& step, bool is_same_program);
+
+// These are for a whole plan.
+
+Result<> check_jobs_have_ended(const Plan& plan);
+// Both the running program and, in case the rollout goes back, the new one.
+Result<> check_payers_can_be_ended(const Plan& plan);
 
 }  // namespace keel::cli

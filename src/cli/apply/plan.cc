@@ -96,13 +96,12 @@ void find_reasons_to_restart(Step& step, const Json& wanted, bool other_files) {
   if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
     step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
   std::ranges::move(other_settings(program, wanted), std::back_inserter(step.replaces));
-  // A program that is declared a job only now takes the name for the run that it has had.
+  // A worker that is declared a job only now takes the name for the run that it has had.
   if (const auto& run = step.declared->spec.declarations.run; run && is_job(step.now)) {
-    if (program.at("run") != *run) step.replaces.push_back("the run " + *run);
-    step.has_run = program.at("run") == *run && !step.replaces.empty() &&
+    if (program.value("run", Json()) != *run) step.replaces.push_back("the run " + *run);
+    step.has_run = program.value("run", Json()) == *run && !step.replaces.empty() &&
                    (step.now.at("state") != "stopped" || is_up(step.now));
   }
-  step.has_other_release = !step.replaces.empty();
   // More room is no reason to do a job again.
   const bool is_done = step.declared->is_job() || (is_finished_job(step.now) && !step.declared->runs_again());
   if (step.replaces.empty() && is_done && !restarts_at_start(step.now)) return;
@@ -119,17 +118,11 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
   Result<RootCheck> files = compare_files(api, step);
   if (!files) return pass_on(files);
   find_reasons_to_restart(step, wanted, files->changes > 0);
-  if (files->conflicts.empty()) return compare_with_past_jobs(api, step, *files);
-  step.obstacle = conflict_message(files->conflicts);
+  if (!files->conflicts.empty()) step.obstacle = conflict_message(files->conflicts);
+  const bool is_same_program =
+      files->changes == 0 && (!step.declared->root || step.now.at("program").at("name") == wanted.at("name"));
+  if (!step.replaces.empty()) step.declares_first = for_running_release(step, is_same_program);
   return {};
-}
-
-// A stopped VM is given its program and not started. That is right for a worker, but a job would be left
-// undone.
-bool may_be_left_undone(const Step& step) {
-  const Declaration& declared = *step.declared;
-  return !step.replaces.empty() && !step.has_run && !is_to_run(step.now) && is_finished_job(step.now) &&
-         declared.spec.http_port == 0 && !declared.is_job() && !declared.runs_again();
 }
 
 }  // namespace
@@ -152,24 +145,21 @@ Result<> compare(ApiClient& api, Step& step) {
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
   step.has_run = step.declares = false;
+  step.declares_first = {};
   if (!step.obstacle.empty()) return {};
   const Json wanted = program_of(*step.declared, salt);
   return compare_programs(api, step, wanted).map([&] {
     if (step.replaces.empty()) step.declares = has_other_declarations(step.now, *step.declared);
-    if (may_be_left_undone(step)) {
-      step.obstacle =
-          "it was stopped after its program had exited, so a job that it is given would not run. Declare "
-          "its "
-          "`kind`";
-    }
+    if (step.obstacle.empty()) step.obstacle = obstacle_to_job(step);
   });
 }
 
 Result<> declare(ApiClient& api, const Step& step) {
-  if (!step.declares) return {};
-  const Declarations all = in_full(step.declared->spec.declarations, step.now.at("program"));
-  // A release that is about to be replaced keeps its own grace, and is no more able to reconcile than it was.
-  return api.declare_vm(step.name, step.replaces.empty() ? all : Declarations{.kind = all.kind})
+  const Declarations& first = step.declares_first;
+  if (!step.declares && !first.kind && !first.safe_to_end) return {};
+  return api
+      .declare_vm(step.name,
+                  step.declares ? in_full(step.declared->spec.declarations, step.now.at("program")) : first)
       .map([](const Json&) {});
 }
 
@@ -234,13 +224,12 @@ std::vector<std::string> Step::changes() const {
                     wanted.safe_to_end.value_or("").empty() ? "" : ", safe to end " + *wanted.safe_to_end,
                     *wanted.reconciles ? ", and that it reconciles" : ""));
   }
+  if (declares_first.kind) all.emplace_back("declare its present program a worker");
+  if (declares_first.safe_to_end)
+    all.push_back("declare its present program safe to end " + *declares_first.safe_to_end);
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
-  if (has_run && !replaces.empty()) {
-    all.push_back("do not run the job again: " +
-                  (spec.declarations.run ? std::string("its run has started before")
-                                         : fmt::format("the VM has run it. {}", how_to_run_again(now))));
-  }
+  if (has_run) all.emplace_back("do not run the job again: its run has started before");
   if (replaces.empty() && mark())
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
   for (const std::string& hostname : unexposes) all.push_back("stop exposing " + hostname);

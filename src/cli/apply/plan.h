@@ -17,11 +17,11 @@ struct Step {
   Json labels = Json::object();           // To set, or with null to remove.
   bool sets_concurrency = false;
   bool sets_site = false;
-  bool declares = false;  // Its declarations change, with no restart or before one.
+  bool declares = false;        // Its declarations change, with no restart.
+  Declarations declares_first;  // For the release that a restart is to end.
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.
-  bool has_run = false;               // It gets the declared job without running it again.
-  bool has_other_release = false;     // `replaces` has more than new sizes, or a restart that waits.
+  bool has_run = false;               // It gets the job without running it again.
   std::string obstacle;               // Why it cannot be made as declared.
   std::vector<std::string> exposes;   // Hostnames that it lacks, or has with other settings.
   std::vector<std::string> unexposes;

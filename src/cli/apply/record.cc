@@ -282,7 +282,8 @@ bool may_pass(const Error& error) {
 
 bool needs_operator(const Error& error) {
   return error.is(reason::kNeedsStart) || error.is(reason::kAwaitsStart) ||
-         error.is(reason::kJobUnfinished) || error.is(reason::kOldKernel) || error.is(reason::kHeld);
+         error.is(reason::kJobUnfinished) || error.is(reason::kOldKernel) || error.is(reason::kUndeclared) ||
+         error.is(reason::kStray) || error.is(reason::kHeld);
 }
 
 Result<> for_the_crew(const std::string& vm, const Result<>& result) {

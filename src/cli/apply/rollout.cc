@@ -136,6 +136,7 @@ class Rollout {
     remove_the_rest(spec, step.now.at("program"));
     RestartOptions manner = options_.manner();
     manner.grace = grace_for(step.now, declared.grace);
+    manner.kill = manner.kill && may_need_kill(step.now);
     manner.spare_requests = !options_.finish_within_s;
     manner.rollout = claim_.record().revision;
     return grow(api, step).and_then([&] { return declare(api, step); }).and_then([&] {

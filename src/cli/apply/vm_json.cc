@@ -4,6 +4,7 @@
 #include "cli/text.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/program.h"
+#include "protocol/program/restart_policy.h"
 
 namespace keel::cli {
 namespace {
@@ -20,12 +21,20 @@ bool has_exited_badly(const Json& vm) {
   return !exit.is_null() && exit != Json{{"code", 0}, {"signal", 0}};
 }
 
-bool is_job(const Json& vm) {
-  const Json& program = vm.at("program");
-  return !program.is_null() && program.value("kind", Json()) == declared::kJob;
+// A job that an earlier release started may have no run yet. A listing shows no settings.
+bool counts_as_job(const Json& program) {
+  const auto has = [&](const char* field) { return !program.value(field, Json()).is_null(); };
+  return has("run") || (!has("kind") && !has("http") && !has("safe_to_end") &&
+                        program.value("restart", Json()) == restart_policy::kNever);
 }
 
+bool is_job(const Json& vm) { return !vm.at("program").is_null() && counts_as_job(vm.at("program")); }
+
 bool is_unfinished_job(const Json& vm) { return is_job(vm) && vm.at("exit").is_null(); }
+
+bool may_need_kill(const Json& vm) {
+  return is_unfinished_job(vm) || vm.at("state") != "running" || vm.value("held_for_calls", false);
+}
 
 bool is_finished_job(const Json& vm) {
   const Json& program = vm.at("program");

@@ -7,11 +7,14 @@
 namespace keel::cli {
 
 bool has_exited_badly(const Json& vm);
-bool is_job(const Json& vm);  // By declaration.
+bool counts_as_job(const Json& program);  // By declaration, or by default.
+bool is_job(const Json& vm);
 bool is_unfinished_job(const Json& vm);
+// To any other VM, `--kill` would only give leave to end its program in the middle of a transfer.
+bool may_need_kill(const Json& vm);
 // Its program has no port and is not declared a worker, and has ended with code 0.
 bool is_finished_job(const Json& vm);
-// It counts as such a job, but may be a worker that a restart stopped.
+// It is a job only by default, and was left down after a restart had ended it.
 bool may_be_unfinished(const Json& vm);
 // It is stopped, and its start will end its program and load one that the API does not show.
 bool restarts_at_start(const Json& vm);

@@ -5,6 +5,7 @@
 
 #include "client/sha256.h"
 #include "protocol/program/declarations.h"
+#include "protocol/program/file_choices.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/image_variables.h"
 #include "protocol/program/outlets.h"
@@ -129,7 +130,8 @@ Result<> change_declarations(Variables& variables, const Declarations& given) {
   if (given.grace && *given.grace) variables[declared::kGraceVariable] = std::to_string(**given.grace / 1ms);
   const bool has_port = variables.contains(http_guest::kPortVariable);
   const auto kept = variables.extract(declared::kKindVariable);
-  const std::string kind = given.kind.value_or(kept && !has_port ? kept.mapped() : "");
+  std::string kind = given.kind.value_or(kept && !has_port ? kept.mapped() : "");
+  if (kind.empty() && given.run) kind = declared::kJob;  // So that no later declaration lets it start again.
   if (!kind.empty() && kind != declared::kJob && kind != declared::kWorker)
     return fail(Errc::invalid, "kind must be job or worker, or empty for neither");
   if (!kind.empty() && has_port)
@@ -236,6 +238,7 @@ Result<Environment> change_environment(const Environment& old, const Settings& s
   Variables variables = by_name(old);
   variables.erase(restart_policy::kCountVariable);
   variables.erase(declared::kRunVariable);
+  variables.erase(kFileChoicesVariable);
   return change_variables(variables, settings.variables, false)
       .and_then([&] { return change_variables(variables, settings.secrets, true); })
       .and_then([&] { return settings.restart ? change_policy(variables, *settings.restart) : Result<>(); })

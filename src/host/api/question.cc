@@ -2,7 +2,6 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "base/codec.h"
 #include "base/growth.h"
 #include "host/api/deadline.h"
 #include "host/api/root_program.h"
@@ -107,19 +106,6 @@ void ask_about_files(const Services& services, const Exchange& exchange, const V
       });
     });
   });
-}
-
-void ask_about_contents(const Services& services, const Exchange& exchange, const VmRecord& record,
-                        const Bytes& outline, const Callback<FileContents>& done) {
-  if (const Result<> rooted = check_has_root(services, record.id);
-      !rooted && rooted.error().code == Errc::invalid)
-    return done(FileContents{});
-  const auto read = [done](const Result<std::vector<Bytes>>& answer) {
-    if (!answer) return done(pass_on(answer));
-    done(decode<FileContents>(answer->empty() ? Bytes() : answer->front()));
-  };
-  ask_about_files(services, exchange, record, files::Ask::contents,
-                  outline.empty() ? Bytes(encode(files::Parcel{})) : outline, 1 * KiB, read);
 }
 
 }  // namespace keel::host

@@ -16,8 +16,5 @@ Result<> check_has_root(const Services& services, VmId vm);
 // `done` gets the kernel's replies. `about` must last as long as the exchange.
 void ask_about_files(const Services& services, const Exchange& exchange, const VmRecord& record,
                      files::Ask ask, Bytes about, size_t most_bytes, Callback<std::vector<Bytes>> done);
-// `outline` is as in NewProgram, or empty if no root comes. For a VM without a root, all of them are empty.
-void ask_about_contents(const Services& services, const Exchange& exchange, const VmRecord& record,
-                        const Bytes& outline, const Callback<FileContents>& done);
 
 }  // namespace keel::host

@@ -1,5 +1,4 @@
 // Replacing a VM's program.
-#include <boost/describe/enum_to_string.hpp>
 #include <numeric>
 #include <random>
 #include <set>
@@ -11,13 +10,11 @@
 #include "files/parcel.h"
 #include "host/api/forward.h"
 #include "host/api/program_json.h"
-#include "host/api/question.h"
 #include "host/api/root_program.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "host/https_services.h"
 #include "protocol/devices/past_restarts.h"
-#include "protocol/devices/work.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/wire/reasons.h"
@@ -113,13 +110,34 @@ Result<uint64_t> id_of(const Node& node, const Exchange& exchange, VmId vm, cons
     return fail(Errc::conflict, "an earlier restart with this `request` had other files");
   }
   // A run that has a name starts only once, whichever restarts bring it.
-  if (unnamed->has_others && work::may_be_job(program) && !declared::run(program.environment)) {
-    return fail(
-        Errc::conflict, reason::kJobHasRun,
-        "the VM may have had this restart below level 8, when it kept no names, and the program may be a job "
-        "that would run again. Name its run with `kind=job` and `run`, or declare `kind=worker`");
+  if (unnamed->has_others && !request.old_restarts_settled && !declared::run(program.environment)) {
+    return fail(Errc::conflict, reason::kOldRestarts,
+                "the VM may have had this restart below level 8, when it kept no names, and would make it "
+                "again. If you will repeat no restart of that time, add `old_restarts_settled=true`");
   }
   return id;
+}
+
+Result<FileChoices> read_file_choices(const Exchange& exchange) {
+  const auto is_path = [](const Json& value) {
+    const auto* path = value.get_ptr<const std::string*>();
+    return path != nullptr && path->starts_with('/') &&
+           path->find_first_of(std::string_view("\n\0", 2)) == std::string::npos;
+  };
+  FileChoices choices;
+  for (const auto& [name, paths] : {std::pair("keep", &choices.keep), {"overwrite", &choices.overwrite}}) {
+    const Json given = parse_json(exchange.parameter(name).value_or("[]")).value_or(Json());
+    if (!given.is_array() || !std::ranges::all_of(given, is_path))
+      return fail(Errc::invalid, "{} must be a JSON list of paths that begin with /, each on one line", name);
+    given.get_to(*paths);
+  }
+  for (const std::string& path : choices.keep) {
+    if (choices.overwrites(path)) return fail(Errc::invalid, "{} cannot be both kept and overwritten", path);
+  }
+  if (choices.text().size() > FileChoices::kMostBytes)
+    return fail(Errc::too_large, "the paths to keep and overwrite have more than {} bytes",
+                FileChoices::kMostBytes);
+  return choices;
 }
 
 // The parts of a request that do not depend on its program. `with` has only its times.
@@ -137,7 +155,8 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
   for (const auto& [name, flag] : {std::pair("spare_requests", &request.spares_requests),
                                    {"once", &request.once},
                                    {"probe", &request.probes},
-                                   {"kill", &request.kills}}) {
+                                   {"kill", &request.kills},
+                                   {"old_restarts_settled", &request.old_restarts_settled}}) {
     const Result<bool> given = exchange.flag(name);
     if (!given) return pass_on(given);
     *flag = *given;
@@ -148,12 +167,18 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
     request.rollout = *revision;
   }
   request.spares_swaps = !exchange.parameter("finish_within_ms");
-  if (!exchange.parameter("back"))
-    return request.probes ? fail(Errc::invalid, "probe needs back") : Result<RestartRequest>(request);
+  Result<FileChoices> choices = read_file_choices(exchange);
+  if (!choices) return pass_on(choices);
+  request.file_choices = std::move(*choices);
+  if (!exchange.parameter("back")) {
+    if (request.probes || !request.file_choices.empty())
+      return fail(Errc::invalid, "probe, keep and overwrite need back");
+    return request;
+  }
   const auto is_about_program = [](const auto& parameter) {
-    return !std::set<std::string>{"back",     "request",        "finish_within_ms",
-                                  "grace_ms", "spare_requests", "once",
-                                  "probe",    "kill",           "rollout"}
+    return !std::set<std::string>{
+        "back",  "request", "finish_within_ms", "grace_ms", "spare_requests", "once",
+        "probe", "kill",    "rollout",          "keep",     "overwrite"}
                 .contains(parameter.first);
   };
   if (!exchange.request().body.empty() || std::ranges::any_of(exchange.request().query, is_about_program))
@@ -184,28 +209,14 @@ void send(const Services& services, const Exchange& exchange, const VmRecord& re
   services.node.restart(record.id, request, while_holding<void>(services, reply, longest_time(request)));
 }
 
-// A repeat needs no answer to this question, so the primary decides what a failure means.
-void send_with_contents(const Services& services, const Exchange& exchange, const VmRecord& record,
-                        RestartRequest request) {
-  const Result<Releases> kept = services.node.releases(record.id);
-  if (!kept) return exchange.refuse(kept.error());
-  const auto may_be_job = [](const std::optional<Release>& old) {
-    return old && work::may_be_job(old->program);
-  };
-  if (!work::may_be_job(request.with.program) && !may_be_job(kept->current) && !may_be_job(kept->previous))
-    return send(services, exchange, record, std::move(request));
-  ask_about_contents(services, exchange, record, request.with.outline,
-                     [=, &services](Result<FileContents> contents) mutable {
-                       request.contents = std::move(contents);
-                       send(services, exchange, record, std::move(request));
-                     });
-}
-
 void go_back(const Services& services, const Exchange& exchange, const VmRecord& record,
              RestartRequest request) {
   const Result<Releases> releases = services.node.releases(record.id);
   if (!releases) return exchange.refuse(releases.error());
   if (const Release* release = releases->find(*request.back)) {
+    if (!request.file_choices.empty() && !release->program.has_root())
+      return exchange.refuse(
+          fail(Errc::invalid, "the VM was created without a root, so it has no file to keep or overwrite"));
     if (const Result<> known =
             check_outlets(release->program.environment, services.config, services.https.names());
         !known)
@@ -221,21 +232,19 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
   request.old_environment = old->value_or(Program{}).environment;
   const Release previous = services.node.releases(record.id).value().previous.value_or(Release{});
   const bool brings_root = has_files(request.old_environment) && !exchange.request().body.empty();
-  run_soon(brings_root ? services.roots : services.worker,
-           [&services, exchange, record, request, previous, arguments = std::move(arguments)]() mutable {
-             Result<NewProgram> with =
-                 read_program(exchange, services.https.names(), arguments, record.sizes.memory_pages,
-                              request.old_environment, {}, previous.program.environment);
-             if (!with) return exchange.refuse(with.error());
-             if (const Result<> known =
-                     check_outlets(with->program.environment, services.config, services.https.names());
-                 !known)
-               return exchange.refuse(known.error());
-             request.with = std::move(*with);
-             services.on_core([&services, exchange, record, request] {
-               send_with_contents(services, exchange, record, request);
-             });
-           });
+  run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, previous,
+                                                            arguments = std::move(arguments)]() mutable {
+    Result<NewProgram> with =
+        read_program(exchange, services.https.names(), arguments, record.sizes.memory_pages,
+                     request.old_environment, {}, previous.program.environment);
+    if (!with) return exchange.refuse(with.error());
+    if (const Result<> known =
+            check_outlets(with->program.environment, services.config, services.https.names());
+        !known)
+      return exchange.refuse(known.error());
+    request.with = std::move(*with);
+    services.on_core([&services, exchange, record, request] { send(services, exchange, record, request); });
+  });
 }
 
 void restart(const Services& services, const Exchange& original) {
@@ -279,65 +288,13 @@ void declare(const Services& services, const Exchange& original) {
   });
 }
 
-Json withdrawn_json(const Exchange& exchange, const Releases& releases) {
-  if (!releases.previous || !releases.previous->withdrawn) return {{"program", nullptr}};
-  const Program& job = releases.previous->program;
-  Json program = program_json({.name = job.name,
-                               .sha256 = job.sha256,
-                               .arguments = job.arguments,
-                               .environment = job.environment,
-                               .release = releases.previous->number,
-                               .kept = releases.previous->kept(),
-                               .knows_root = true,
-                               .run = releases.previous->run,
-                               .kind = declared::kind(job.environment),
-                               .reconciles = declared::reconciles(job.environment)});
-  if (const auto salt = exchange.parameter("salt"))
-    program["secrets_sha256"] = secrets_digest(job.environment, *salt);
-  return {{"program", program}};
-}
-
-void show_withdrawn(const Services& services, const Exchange& original) {
-  const auto serve = [&services](const Exchange& exchange) {
-    find_record(services, exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
-      const Result<Releases> releases = services.node.releases(record.id);
-      if (!releases) return exchange.refuse(releases.error());
-      exchange.reply(withdrawn_json(exchange, *releases));
-    }));
-  };
-  on_holder(services, original, serve, Duration{});
-}
-
-void find_precedent(const Services& services, const Exchange& original) {
-  const Result<uint64_t> task = original.number("task", 0);
-  if (!task) return original.refuse(task.error());
-  const auto ask = [&services, task = *task](const Exchange& exchange, const VmRecord& record) {
-    const auto reply = exchange.then([=, &services](const FileContents& contents) {
-      const Result<work::Precedent> found = services.node.precedent_of(record.id, task, contents);
-      if (!found) return exchange.refuse(found.error());
-      exchange.reply({{"precedent", boost::describe::enum_to_string(*found, "")}});
-    });
-    ask_about_contents(services, exchange, record, {nullptr, exchange.request().body}, reply);
-  };
-  const auto serve = [&services, ask](const Exchange& exchange) {
-    find_record(services, exchange.names().vm, exchange.then(std::bind_front(ask, exchange)));
-  };
-  on_holder(services, original, serve, kQuestionPatience);
-}
-
 }  // namespace
 
 void add_restart_routes(Router& router, const Services& services) {
-  router.add({"GET", "/v1/vms/{vm}/withdrawn", on_core(services, show_withdrawn), {"salt"}});
   router.add({"POST",
               "/v1/vms/{vm}/declare",
               on_core(services, declare),
               {"kind", "run", "reconciles", "own_grace_ms", "safe_to_end"}});
-  router.add({.method = "POST",
-              .pattern = "/v1/vms/{vm}/precedent",
-              .handler = on_core(services, find_precedent),
-              .parameters = {"task"},
-              .max_body = limits::kProgram});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
@@ -349,7 +306,8 @@ void add_restart_routes(Router& router, const Services& services) {
                              "health",   "root",         "whole_root",
                              "once",     "probe",        "kill",
                              "kind",     "run",          "reconciles",
-                             "rollout",  "own_grace_ms", "safe_to_end"},
+                             "rollout",  "own_grace_ms", "safe_to_end",
+                             "keep",     "overwrite",    "old_restarts_settled"},
               .max_body = limits::kRootChanges});
 }
 

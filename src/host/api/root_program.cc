@@ -65,14 +65,6 @@ Result<GivenRoot> read_root(const Exchange& exchange) {
   });
 }
 
-// Empty for a damaged parcel, which the kernel refuses when it comes to lay it.
-Bytes outline_of(const Bytes& whole) {
-  Result<files::Parcel> parcel = decode<files::Parcel>(whole);
-  if (!parcel) return {};
-  parcel->contents.clear();
-  return Bytes(encode(*parcel));
-}
-
 }  // namespace
 
 Result<NewProgram> load_first_root(Program program, std::string_view tar, const ImageSizes& sizes) {
@@ -109,7 +101,6 @@ Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const P
 Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
                                    const Environment& previous) {
   std::optional<ErrandImage> staging;
-  Bytes outline;
   if (!exchange.request().body.empty()) {
     const Result<GivenRoot> root = read_root(exchange);
     if (!root) return pass_on(root);
@@ -121,11 +112,9 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
         load_errand(files::Ask::lay, parcel, program, memory_pages, current, previous);
     if (!loaded) return pass_on(loaded);
     staging = std::move(*loaded);
-    outline = outline_of(root->parcel);
   }
   return load(program, memory_pages).map([&](Bytes image) {
-    return NewProgram{
-        .program = std::move(program), .image = std::move(image), .files = staging, .outline = outline};
+    return NewProgram{.program = std::move(program), .image = std::move(image), .files = staging};
   });
 }
 

@@ -40,7 +40,6 @@ const char* name_of(const ApiRoute& route) {
       {{"GET", "/v1/vms/{vm}/calls"}, "vm calls"},
       {{"POST", "/v1/vms/{vm}/calls"}, "vm calls --resolve"},
       {{"POST", "/v1/vms/{vm}/files"}, "vm restart (comparing files)"},
-      {{"POST", "/v1/vms/{vm}/precedent"}, "apply (comparing jobs)"},
       {{"GET", "/v1/vms/{vm}/file"}, "vm cp (out)"},
       {{"GET", "/v1/vms/{vm}/archive"}, "vm cp (out)"},
       {{"PUT", "/v1/vms/{vm}/file"}, "vm cp (in)"},

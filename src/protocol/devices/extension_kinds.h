@@ -21,7 +21,7 @@ enum Kind : uint32_t {
   kDebtRepeat = 420,    // One for each, by id.
   kReadOutcome = 421,   // Likewise.
   kRun = 202,           // One for each, by name.
-  kWork = 440,          // One for each, by its hash.
+  kWork = 440,          // Only hosts of 0.6.0 read or write it.
   kPastRestarts = 441,  // Each has many.
   kUnnamedRestarts = 442,
 

@@ -6,7 +6,6 @@
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
-#include "protocol/devices/work.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
@@ -593,7 +592,6 @@ void Inbox::take(uint64_t ticket) {
     waiting_clients_.record_lists();
     inbox_notes::note_called(journal_);
   }
-  work::note_request(journal_);
   journal_.record(device::Taken{ticket, key, open.digest});
   tables_->keys().taken(ticket);
   std::erase_if(open.waiters, [&](Waiter& waiter) {

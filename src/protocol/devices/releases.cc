@@ -1,7 +1,6 @@
 #include "protocol/devices/releases.h"
 
 #include "protocol/devices/runs.h"
-#include "protocol/devices/work.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
@@ -12,15 +11,15 @@ namespace keel {
 
 KEEL_FIELDS(shelf::Place, (1, slot), (2, bytes));
 KEEL_FIELDS(Program, (1, name), (2, sha256), (3, arguments), (4, environment));
+// Stored releases may also have the fields 112, 440 and 441, and a restart 110.
 KEEL_FIELDS(Release, (1, number), (2, program), (3, up_after), (4, start_within), (5, executable),
-            (6, knows_root), (50, finished), (112, withdrawn), (158, in_doubt), (200, run), (201, not_run),
-            (440, contents), (441, root_contents));
+            (6, knows_root), (50, finished), (158, in_doubt), (200, run), (201, not_run));
 KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use));
 KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
             (4, staging), (5, starting), (6, failed), (7, reverting));
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
             (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
-            (45, spares_swaps), (46, stops_for), (110, once), (200, kills));
+            (45, spares_swaps), (46, stops_for), (200, kills));
 KEEL_FIELDS(GuestClock, (1, monotonic_ns), (2, wall_ns));
 
 namespace {
@@ -71,14 +70,6 @@ bool Releases::needs(shelf::Place place) const {
 bool has_finished(const Release& release, const std::optional<GuestExit>& exit) {
   const Environment& environment = release.program.environment;
   return exit == GuestExit{} && http_guest::port_in(environment) == 0 && !declared::is_worker(environment);
-}
-
-bool may_stay_ended(const Program& program) {
-  return !declared::is_worker(program.environment) && !declared::run(program.environment);
-}
-
-bool repeats_work(const Release& next, const Release& old) {
-  return may_stay_ended(next.program) && work::is_same(next, old);
 }
 
 bool is_same_release(const Release& old, const Release& next) {

@@ -17,17 +17,13 @@ struct Release {
   // The root that its environment names is the last that was laid. Not sure of one from below level 5: a host
   // of 0.2.0 may have laid another since, and left the name as it was.
   bool knows_root = false;
-  // It had no port and had exited with 0 when it was replaced, so going back must not run it.
+  // It had no port and had exited with 0 by itself when it was replaced, so going back must not run it.
   bool finished = false;
-  bool withdrawn = false;  // Such a program, or a job, from which the VM went back.
-  // Its kind is not declared, and it exited with 0 after a restart's SIGTERM: as a job that had finished, or
-  // as a worker that stopped. Of the current release: it has not run since.
+  // It was a job, and had not ended when it was replaced. Of the current release: it has been left down
+  // since, and starts once it is declared a worker.
   bool in_doubt = false;
-  std::string run;       // Of a declared job, and of nothing else (runs.h).
+  std::string run;       // Of a job, and of nothing else (runs.h).
   bool not_run = false;  // Of the current release: its run had started before it was loaded.
-  std::string
-      contents;  // Of its files, and of the last root that came (work.h). Empty until a job needs them.
-  std::string root_contents;
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }
@@ -35,8 +31,8 @@ struct Release {
 
 // Part of the reason of a VM whose current release is `in_doubt`.
 inline constexpr const char* kMayBeUnfinished =
-    "after a restart's SIGTERM, and was not run again, because Keel cannot tell whether it had finished. "
-    "Declare it with `keel vm set --kind`: a worker then runs again, and a job does not";
+    "at a restart, and was not run again, because a program without a port counts as a job. If it is a "
+    "worker, `keel vm set --kind worker` starts it";
 
 struct Releases {
   std::optional<Release> current;  // Nothing if the VM's program is not recorded at all.
@@ -77,16 +73,11 @@ struct RestartProgress {
   std::string failure;                // From `failed` on. Empty if the files were lost with a holder.
   bool spares_swaps = false;
   std::optional<uint64_t> stops_for;  // An earlier restart, which has already sent the old program SIGTERM.
-  bool once = false;                  // As in RestartRequest.
   bool kills = false;                 // As in RestartRequest.
 };
 
-// Whether it has no port, may be a job, and has exited with 0.
+// Whether it has no port, is not declared a worker, and has exited with 0.
 bool has_finished(const Release& release, const std::optional<GuestExit>& exit);
-// False for a worker, and for a job whose run has a given name: that alone decides whether it starts.
-bool may_stay_ended(const Program& program);
-// Whether `next` may stay ended, and would do the work that `old` did (work.h).
-bool repeats_work(const Release& next, const Release& old);
 bool is_same_release(const Release& old, const Release& next);
 // For a release that is about to be loaded: how it ended, if it must not run again.
 std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release);

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "protocol/devices/extension_kinds.h"
-#include "protocol/devices/work.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 #include "protocol/wire/wire_schema.h"
 
 namespace keel {
@@ -35,6 +35,8 @@ auto all_in(const DeviceState& state) {
 
 std::string name_for(uint64_t release) { return kUnnamed + std::to_string(release); }
 
+bool is_unnamed(std::string_view run) { return run.starts_with(kUnnamed); }
+
 std::optional<GuestExit> end_of(const DeviceState& state, const std::string& name) {
   const auto found = state.extensions.find({extension::kRun, name});
   if (found == state.extensions.end()) return std::nullopt;
@@ -43,7 +45,7 @@ std::optional<GuestExit> end_of(const DeviceState& state, const std::string& nam
 }
 
 bool has_room_for(const DeviceState& state, const std::string& name) {
-  return name.starts_with(kUnnamed) || end_of(state, name) ||
+  return is_unnamed(name) || end_of(state, name) ||
          std::cmp_less(std::ranges::distance(all_in(state)), limits::kNamedRuns);
 }
 
@@ -60,14 +62,30 @@ device::Extension awaiting_start(bool awaits) {
 }
 
 void note_start(Journal& journal) {
-  if (!awaits_start(journal.state())) return;
-  journal.record(awaiting_start(false));
-  if (const auto job = releases_in(journal.state()).current) work::remember(journal, *job);
+  if (awaits_start(journal.state())) journal.record(awaiting_start(false));
 }
 
 void note_end(Journal& journal, const std::string& name, GuestExit exit) {
   journal.record(awaits_start(journal.state()) ? device::Extension{extension::kRun, name}
                                                : as_event(name, exit));
+}
+
+void add_missing(Journal& journal) {
+  const auto lacks_run = [](const std::optional<Release>& release) {
+    return release && release->run.empty() && declared::counts_as_job(release->program.environment);
+  };
+  Releases all = releases_in(journal.state());
+  if (!lacks_run(all.current) && !lacks_run(all.previous)) return;
+  if (auto& job = all.current; lacks_run(job)) {
+    job->run = name_for(job->number);
+    journal.record(as_event(job->run, journal.state().exit));
+  }
+  if (auto& job = all.previous; lacks_run(job)) {
+    job->run = name_for(job->number);
+    job->in_doubt = job->in_doubt || !job->finished;
+    journal.record(as_event(job->run, job->finished ? std::optional(GuestExit{}) : std::nullopt));
+  }
+  journal.record(keel::as_event(all));
 }
 
 void forget_unnamed(Journal& journal, const Releases& kept) {
@@ -77,7 +95,7 @@ void forget_unnamed(Journal& journal, const Releases& kept) {
     const auto has_it = [&](const std::optional<Release>& release) {
       return release && release->run == name;
     };
-    if (name.starts_with(kUnnamed) && !has_it(kept.current) && !has_it(kept.previous)) names.push_back(name);
+    if (is_unnamed(name) && !has_it(kept.current) && !has_it(kept.previous)) names.push_back(name);
   }
   for (std::string& name : names) journal.record(device::Extension{extension::kRun, std::move(name)});
 }

@@ -1,4 +1,4 @@
-// The runs of declared jobs that a VM has started. A name is recorded in the checkpoint that loads its
+// The runs of jobs that a VM has started. A name is recorded in the checkpoint that loads its
 // program, and once that has begun, no program is ever loaded to run under it again.
 #pragma once
 
@@ -9,6 +9,7 @@ namespace keel::runs {
 
 // For a run that was given no name. No operator's name begins like this, and no release's number recurs.
 std::string name_for(uint64_t release);
+bool is_unnamed(std::string_view run);
 
 // How the run ended, or nothing if it has not started. It must not be under way.
 std::optional<GuestExit> end_of(const DeviceState& state, const std::string& name);
@@ -24,6 +25,10 @@ bool awaits_start(const DeviceState& state);
 device::Extension awaiting_start(bool awaits);
 void note_start(Journal& journal);
 void note_end(Journal& journal, const std::string& name, GuestExit exit);
+
+// Up to 0.6.0 only declared jobs had runs. This gives one to each kept release that is a job by default, as a
+// run that has started.
+void add_missing(Journal& journal);
 
 // Only a kept release can bring one of Keel's own names back, so the others need no room.
 void forget_unnamed(Journal& journal, const Releases& kept);

@@ -52,4 +52,10 @@ void keep_unnamed_restarts(Journal& journal, bool is_named, bool under_way) {
   journal.record(as_note(extension::kUnnamedRestarts, "", note));
 }
 
+void settle_unnamed_restarts(Journal& journal) {
+  Note note = read_note<Note>(journal.state(), extension::kUnnamedRestarts);
+  if (note.is_final && std::exchange(note.restarts.has_others, false))
+    journal.record(as_note(extension::kUnnamedRestarts, "", note));
+}
+
 }  // namespace keel

@@ -22,5 +22,7 @@ UnnamedRestarts unnamed_restarts_in(const DeviceState& state);
 // Before each restart, which may drop a release. From level 8 on that is named. `under_way` says that another
 // has yet to end.
 void keep_unnamed_restarts(Journal& journal, bool is_named, bool under_way);
+// After that, once an operator has said that none of them will be repeated.
+void settle_unnamed_restarts(Journal& journal);
 
 }  // namespace keel

@@ -26,9 +26,6 @@ class Loans;
 class Overtaking;
 struct Places;
 class UsedNumbers;
-namespace work {
-enum class Precedent : uint8_t;
-}
 
 class Primary {
  public:
@@ -88,7 +85,6 @@ class Primary {
   Releases releases() const { return releases_in(journal_.state()); }
   bool knows_restart(uint64_t id) const;
   UnnamedRestarts unnamed_restarts() const { return unnamed_restarts_in(journal_.state()); }
-  work::Precedent precedent_of(uint64_t task, const FileContents& contents) const;
   // It has all that the log has now.
   void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);
   ImageSizes guest_sizes() const;
@@ -172,7 +168,8 @@ class Primary {
 
   // primary_restart.cc
   bool in_phase(RestartPhase phase) const { return restart_ && restart_->phase() == phase; }
-  Result<Release> choose_release(const RestartRequest& request);
+  Result<Release> choose_release(const RestartRequest& request) const;
+  Result<> name_run(Release& job, const std::string& name);
   Result<> may_name_run(const std::string& name) const;
   void resume_restart();
   void drive_restart(bool handing_over);

@@ -41,7 +41,6 @@ Restart::Restart(Primary& primary, RestartRequest request, Release next, std::un
                         .grace = request.grace,
                         .spares_requests = request.spares_requests,
                         .spares_swaps = request.spares_swaps,
-                        .once = request.once,
                         .kills = request.kills}) {
   earlier_ = std::move(earlier);
   probes_ = request.probes;
@@ -184,13 +183,15 @@ void Restart::step(Rehearsing& state) {
       const bool rehearses = primary_.releases().current.value_or(next).up_after != Duration{};
       with_ = {next.program, *image, rehearses ? next.up_after : Duration{}, next.start_within};
       if (probes_) with_->up_after = kDefaultUpAfter;  // Only 0 matters to a service.
+      // So that even without a rehearsal of the program, the guest's data is compared before anything ends.
+      if (next.program.has_root()) with_->files = {*image, progress_.sizes.memory_pages};
     });
   }
   if (probes_ && http_guest::port_in(next.program.environment) == 0)
     return give_up(fail(Errc::conflict, "only a service can be probed"));
   // It will not run. Its work may be gone, so a rehearsal could fail.
   if (stays_ended(devices(), next)) with_->up_after = {};
-  if (with_->up_after == Duration{} && !progress_.brings_files) return enter(storing);
+  if (with_->up_after == Duration{} && !with_->files) return enter(storing);
   if (work_.trial) {
     const auto verdict = work_.trial->advance(now(), primary_.group_.lease_deadline(), {});
     if (!verdict) return;

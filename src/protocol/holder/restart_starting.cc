@@ -11,6 +11,15 @@ namespace keel {
 
 using enum RestartPhase;
 
+namespace {
+
+// Of the release that a restart has replaced. `old_exit` is as in RestartProgress.
+bool is_in_doubt(const Release& old, const std::optional<GuestExit>& old_exit) {
+  return old.in_doubt || (!old.run.empty() && !old_exit);
+}
+
+}  // namespace
+
 void Restart::step(Staging&) {
   KEEL_ASSERT(!primary_.machine_);
   if (!primary_.may_install()) return;
@@ -39,7 +48,8 @@ void Restart::step(Staging&) {
 void Restart::install_next(const Result<Bytes>& image) {
   if (!image) return fall_back("the new program cannot be loaded: " + image.error().message);
   Journal& journal = primary_.journal_;
-  const Release& next = progress_.next;
+  Release& next = progress_.next;
+  remove_variable(next.program.environment, kFileChoicesVariable);  // The image has it.
   const std::optional<GuestExit> ended = stays_ended(devices(), next);
   primary_.policy_ = {};
   journal.record(pin(progress_.sizes));
@@ -47,12 +57,12 @@ void Restart::install_next(const Result<Bytes>& image) {
   if (all.current && all.current->number != next.number) {
     Release& old = all.previous.emplace(std::move(*all.current));
     old.finished = has_finished(old, progress_.old_exit);
-    old.withdrawn = (old.finished || !old.run.empty()) && next.number < old.number;
+    old.in_doubt = is_in_doubt(old, progress_.old_exit);
   }
   all.current = next;
-  all.current->in_doubt = next.finished && next.in_doubt && next.run.empty();
-  all.current->not_run = ended && (!next.run.empty() || (next.number >= all.last_number && !next.in_doubt));
-  all.current->finished = all.current->withdrawn = false;
+  all.current->in_doubt = ended && next.in_doubt;
+  all.current->not_run = ended && !next.run.empty();
+  all.current->finished = false;
   all.last_number = std::max(all.last_number, next.number);
   journal.record(as_event(all));
   if (!next.run.empty()) journal.record(runs::as_event(next.run, ended));
@@ -168,6 +178,7 @@ void Restart::step(Failed& state) {
   const std::optional<GuestExit> ended = old_release_stays_ended();
   if (ended && old->program.has_root() && !lay_files(*state.old_release, sizes)) return;
   primary_.policy_ = {};
+  progress_.before.current->in_doubt = ended && is_in_doubt(*old, progress_.old_exit);
   Releases all = progress_.before;
   all.last_number = primary_.releases().last_number;  // A number never means two releases.
   primary_.journal_.record(as_event(all));
@@ -188,8 +199,8 @@ void Restart::step(Reverting&) {
     return settle(fail(Errc::conflict, "the old program was started afresh, and {} too. {}", *why, failure));
   if (failure.empty()) return settle(fail(Errc::unavailable, "the VM's primary changed"), false);
   std::string fate = progress_.old_exit ? "" : "it was started afresh, because ";
-  if (progress_.old_exit && old && old->in_doubt)
-    fate = fmt::format("it exited {}. The restart failed because ", kMayBeUnfinished);
+  if (progress_.old_exit && old && old->in_doubt && declared::kind(old->program.environment).empty())
+    fate = fmt::format("it ended {}. The restart failed because ", kMayBeUnfinished);
   settle(keeps_old_program(fate + failure));
 }
 

@@ -207,7 +207,7 @@ void NewVm::record_program() {
   if (!import_after) {
     Releases releases{.current = Release{1, program, up_after, std::max(start_within, up_after)}};
     releases.current->knows_root = true;
-    if (declared::is_job(program.environment)) {
+    if (declared::counts_as_job(program.environment)) {
       releases.current->run = declared::run(program.environment).value_or(runs::name_for(1));
       journal.record(runs::as_event(releases.current->run, std::nullopt));
     }
@@ -232,7 +232,7 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   if (!valid_changes(vm.image.view(), vm.sizes, Author::guest)) {
     return done(fail(Errc::invalid, "the program does not fit the VM"));
   }
-  if (declared::is_job(vm.program.environment) && context.level() < kSeventhLevel)
+  if (declared::kind(vm.program.environment) == declared::kJob && context.level() < kSeventhLevel)
     return done(too_early_for_jobs());
   if (const Result<> known = check_key_room(vm.sizes, level()); !known) return done(pass_on(known));
   if (const Result<> known = check_level(vm.program, level()); !known) return done(pass_on(known));
@@ -359,12 +359,6 @@ void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callba
 }
 
 Version Node::level() const { return parts_->context.level(); }
-
-Result<work::Precedent> Node::precedent_of(VmId vm, uint64_t task, const FileContents& contents) const {
-  const Primary* primary = parts_->primary(vm);
-  if (primary == nullptr) return not_yet();
-  return primary->precedent_of(task, contents);
-}
 
 bool Node::knows_restart(VmId vm, uint64_t id) const {
   const Primary* primary = parts_->primary(vm);

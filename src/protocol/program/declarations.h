@@ -24,7 +24,6 @@ inline constexpr std::string_view kWorker = "worker";  // It can always be start
 inline std::string kind(const Environment& environment) {
   return variable_in(environment, kKindVariable).value_or("");
 }
-inline bool is_job(const Environment& environment) { return kind(environment) == kJob; }
 inline bool is_worker(const Environment& environment) { return kind(environment) == kWorker; }
 
 inline std::optional<std::string> run(const Environment& environment) {

@@ -17,4 +17,9 @@ inline std::optional<std::string> variable_in(const Environment& environment, st
   return std::nullopt;
 }
 
+inline void remove_variable(Environment& environment, std::string_view name) {
+  std::erase_if(environment,
+                [&](const std::string& text) { return text.starts_with(name) && text[name.size()] == '='; });
+}
+
 }  // namespace keel

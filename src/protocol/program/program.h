@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "protocol/ports/machine.h"
-#include "protocol/program/file_contents.h"
+#include "protocol/program/file_choices.h"
 
 namespace keel {
 
@@ -43,7 +43,6 @@ struct NewProgram {
   Bytes executable;                             // Without a root: the file that `image` was made from.
   std::optional<Files> files;                   // If it needs any that the disk may lack.
   std::vector<Bytes> disk;                      // For a new VM with a root, as in NewVm.
-  Bytes outline;                                // With `files`: their parcel, without the bytes of any file.
 };
 
 // Those of an image's patches that are to one space.
@@ -66,10 +65,11 @@ struct RestartRequest {
   Duration grace = kDefaultGrace;            // From SIGTERM until the old program is killed. 0 sends none.
   std::optional<uint64_t> back;              // A kept release to start, in place of `with`.
   bool spares_swaps = false;                 // It ends no program that waits for a swap's outcome.
-  bool once = false;                         // It runs no job that the VM has run before (devices/work.h).
+  bool once = false;                         // It starts a job only under a name that it is given.
   std::optional<uint64_t> rollout;           // The revision of the rollout's record, if one sends it.
-  Result<FileContents> contents;             // If the VM has a root, and a job is concerned (devices/work.h).
-  bool probes = false;                       // It only rehearses `back`, and sends that a request.
+  FileChoices file_choices;                  // With `back`.
+  bool old_restarts_settled = false;  // No restart without a name will be repeated (unnamed_restarts.h).
+  bool probes = false;                // It only rehearses `back`, and sends that a request.
   bool kills =
       false;  // It may end a job that is unfinished, and a stopped program that cannot end by itself.
 };

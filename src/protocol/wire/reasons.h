@@ -44,11 +44,14 @@ inline constexpr Reason kFailsProbe{"fails_probe"};    // Any other failure of a
 inline constexpr Reason kHeld{"held"};  // The new program is loaded, and waits for an acknowledgement.
 // After these, the old program is as it was.
 inline constexpr Reason kSwapsOwed{"swaps_owed"};
+inline constexpr Reason kUndeclared{"undeclared"};  // It has paid, and nothing says when it is safe to end.
+inline constexpr Reason kStray{"stray"};            // It may be paying outside any request.
 inline constexpr Reason kRequestsOpen{"requests_open"};
 inline constexpr Reason kOldKernel{"old_kernel"};  // It cannot say what its program is owed.
 inline constexpr Reason kNeedsStart{"needs_start"};
 inline constexpr Reason kJobUnfinished{"job_unfinished"};
 inline constexpr Reason kJobHasRun{"job_has_run"};
+inline constexpr Reason kOldRestarts{"old_restarts"};
 inline constexpr Reason kOtherLabels{"other_labels"};
 inline constexpr Reason kOtherCopy{"other_copy"};
 inline constexpr Reason kCalleeRestarting{"callee_restarting"};

@@ -50,7 +50,10 @@ void take_release() try {
   call_runner(vm::KernelCall::region_at, vm::page_of(vm::kPieBase), &region);
   if ((region.kind & vm::kMapped) == 0) {
     files::ReleaseStore store(volume(), note_switching);
-    if (!store.is_at_rest_in(release)) files::show_release(store, release, note_kept);
+    if (!store.is_at_rest_in(release)) {
+      const auto choices = FileChoices::from_text(launch().variable(kFileChoicesVariable).value_or(""));
+      files::return_to_release(store, release, choices, note_kept);
+    }
   } else {
     run_errand(region.pages.bytes(), release);
     forward(SYS_munmap, vm::kPieBase, region.pages.bytes());
