@@ -121,13 +121,13 @@ def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path, job, r
     def declare(version, program=STARTER):
         steps = ["handle-term", "swap=bonus", "sleep=600000", *rest, "exit=0"]  # The signal ends the sleep.
         return write_vms(tmp_path, name=job, program=str(program), up_after_s=0.1, grace_s=1, args=steps,
-                         env={"V": version})
+                         env={"V": version}, run=version)
 
     c.keel("apply", declare("1"), watch=0)
     c.keel("vm", "stop", job)
-    assert "must be started first" in refusal(c, "apply", declare("2"), yes=True, watch=0)[1]
+    assert "--kill" in refusal(c, "apply", declare("2"), yes=True, watch=0)[1]
     program = shutil.copy(STARTER, tmp_path / "old") if job == "renamed" else STARTER
-    c.keel("apply", declare("1", program), yes=True, watch=0)
+    keel(c, "apply", declare("1", program), "--yes", "--watch", 0)
     c.keel("vm", "start", job)
     vm = c.vm(job)
     assert (vm["swaps_issued"], vm["program"]["env"]["V"], vm["restarting"]) == (1, "1", None)
@@ -143,7 +143,7 @@ def test_a_job_that_is_stopped_in_its_grace_and_taken_back_runs_once(c, tmp_path
         steps = ["handle-term", "swap=bonus", "sleep=600000", "swap=signalled", "sleep=4000", "swap=last",
                  "exit=0"]
         return write_vms(tmp_path, name=vm, program=str(STARTER), up_after_s=0.1, args=steps,
-                         env={"V": version}, **({"kind": "job"} if kind == "job" else {}))
+                         env={"V": version}, run=version, **({"kind": "job"} if kind == "job" else {}))
 
     c.keel("apply", declare("1"), watch=0)
     with ThreadPoolExecutor() as pool:

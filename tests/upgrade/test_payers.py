@@ -101,7 +101,8 @@ def test_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, t
         assert (level(c), c.keel("host", "raise-level")["level"]) == (8, 9)
 
         # Their guests still have the old kernel, and already follow the rule.
-        wait_for(lambda: undeclared(c) == {*programs, "sweeper"}, "the status to name the undeclared payers")
+        # The teller has no port, so it counts as an unfinished job.
+        wait_for(lambda: undeclared(c) == {"go", "keyed", "plain", "sweeper"}, "the status to name the payers")
         for vm, program in (programs | {"sweeper": "/cashier"}).items():
             for refused in (start(c, "restart", vm, program=program), keel(c, "vm", "delete", vm)):
                 assert refused.returncode == REFUSED, (vm, refused.stderr)
