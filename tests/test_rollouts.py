@@ -279,7 +279,7 @@ def test_a_file_that_may_be_a_paid_batch_is_refused_before_anything_changes(c, d
 
 @pytest.mark.parametrize("first", ["created", "restarted"])
 def test_a_vm_that_crashes_after_its_own_watch_stops_the_pruning(c, declare, first):
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     if first == "restarted":
         c.keel("apply", declare(count=1), watch=0)
     file = declare("exits", count=2, health="/health")  # With that, no probe finds the flaw first.
@@ -437,7 +437,7 @@ def test_a_stopped_service_is_not_probed(c, declare):
 
 def test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried(c, declare):
     c.keel("apply", declare("exits", count=1), watch=0)  # So a failed probe shows nothing.
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     file, options = declare("panics", count=1), {"yes": True, "watch": 0.2, "prune": "name=old"}
     for _ in range(2):
         assert refusal(c, "apply", file, **options)[0] == UNKNOWN
@@ -449,7 +449,7 @@ def test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried(c
 
 
 def test_nothing_is_pruned_on_the_strength_of_a_created_service_that_nothing_has_tried(c, declare):
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     options = {"yes": True, "watch": 0.2, "prune": "name=old"}
     for _ in range(2):  # To the second command it is no new program.
         assert refusal(c, "apply", declare("panics", count=1), **options)[0] == UNKNOWN
@@ -459,7 +459,7 @@ def test_nothing_is_pruned_on_the_strength_of_a_created_service_that_nothing_has
 
 
 def test_nothing_is_pruned_beside_a_service_that_is_stopped(c, declare):
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     c.keel("apply", file := declare("panics", count=1), watch=0)
     c.keel("vm", "stop", "shop-1")
     assert refusal(c, "apply", file, yes=True, watch=0.2, prune="name=old")[0] == UNKNOWN
@@ -467,7 +467,7 @@ def test_nothing_is_pruned_beside_a_service_that_is_stopped(c, declare):
 
 
 def test_nothing_is_pruned_beside_a_stopped_guest_with_no_port(c, tmp_path):
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     c.keel("apply", file := write_vms(tmp_path, name="new", program=str(BUILD / "guests/settle")), watch=0)
     c.keel("vm", "stop", "new")
     assert refusal(c, "apply", file, yes=True, watch=0.2, prune="name=old")[0] == UNKNOWN
@@ -493,7 +493,7 @@ def test_a_service_that_was_stopped_while_it_paid_is_refused_at_once(c, declare,
 
 def test_a_service_that_skips_the_rehearsal_is_probed_before_pruning(c, declare):
     c.keel("apply", declare(count=1, up_after_s=0), watch=0)
-    c.create_vm("old")
+    c.create_vm("old", kind="worker")
     options = {"yes": True, "watch": 0.2, "prune": "name=old"}
     assert refusal(c, "apply", declare("panics", count=1, up_after_s=0), **options)[0] == REFUSED
     assert c.vm("old")["state"] == "running"
