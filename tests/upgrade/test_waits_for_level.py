@@ -22,7 +22,7 @@ def export_all(c, folder):
     assert c.vm("held")["held"]
     c.keel("vm", "create", "job", program=STARTER, kind="job", run="april")
     for vm in ("teller", "plain"):
-        c.keel("vm", "create", vm, program=SETTLE)
+        c.keel("vm", "create", vm, program=SETTLE, kind="worker")  # Or each would be too new as a job.
     c.keel("vm", "send", "teller", "count", client="branch", number=1)
     c.keel("vm", "forget", "teller", "branch")
     for vm in (*TOO_NEW, "plain"):
