@@ -102,7 +102,7 @@ def test_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, t
 
         # Their guests still have the old kernel, and already follow the rule.
         # The teller has no port, so it counts as an unfinished job.
-        wait_for(lambda: undeclared(c) == {"go", "keyed", "plain", "sweeper"}, "the status to name the payers")
+        wait_for(lambda: undeclared(c) == {"go", "keyed", "plain", "sweeper"}, "the status to name them")
         for vm, program in (programs | {"sweeper": "/cashier"}).items():
             for refused in (start(c, "restart", vm, program=program), keel(c, "vm", "delete", vm)):
                 assert refused.returncode == REFUSED, (vm, refused.stderr)
