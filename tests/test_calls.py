@@ -491,7 +491,7 @@ def test_a_stopped_vm_shows_the_swaps_that_it_owes_and_is_not_deleted_with_them(
     assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
     c.dev("restart", "bank")
     c.wait_for_vm("teller", lambda vm: vm["swaps_answered"] == 1)
-    assert "middle of a transfer" in failure("--profile", c.profile, "vm", "delete", "teller").message
+    assert "waits for the outcome" in failure("--profile", c.profile, "vm", "delete", "teller").message
     c.keel("vm", "start", "teller")
     c.keel("vm", "delete", "teller")
 

@@ -39,7 +39,7 @@ NOT_READING = {
     "cert": "issue revoke",
     "vm": "create stop start restart grow delete cp send abandon assign forget move label set expose "
           "unexpose export core import recover",
-    "backup": "keygen restore export prune base",
+    "backup": "init keygen restore export prune base",
     "host": "cordon uncordon drain lost raise-level remove",
     "site": "lost",
     "replica": "stale-write discard"}
