@@ -6,6 +6,8 @@
 
 **Cause.** Clients are counted for each release, but swaps for the whole life of the VM.
 
-**Fix.** None yet. Noting each release that pays with no request open passed in a trial, which has had no second reader and no run of the whole suite.
+**Fix.** None at first. Noting each release that pays with no request open passed in a trial, which has had no second reader and no run of the whole suite.
 
-**Test.** tests/upgrade/test_open_workers.py, which is expected to fail.
+**Later.** [Clients no longer count](../../decisions/releases/jobs-by-default.md), which ends this.
+
+**Test.** `test_a_quiet_worker_gets_a_new_secret_and_an_earlier_file_once_it_is_declared`.

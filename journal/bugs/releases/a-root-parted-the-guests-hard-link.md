@@ -14,7 +14,7 @@ For a later root, that time cannot be compared with the switch's, since each goi
 
 Likewise a disk from before 0.3.0 does not say whether a mode is the guest's or the last root's, so its first new root sets it. To keep every mode would ignore a root that makes a file executable or private.
 The time of change does not tell: 0.2.0 gave each file the real time as it laid it, and a guest may set a mode within the same second. To refuse each new mode would refuse a root that was only checked out under another umask.
-`Release.TheGuestsModeOnAnEarlierKeelsDisk` shows that.
+Both were [later refused](an-old-disk-lost-its-modes-and-kept-its-links.md) all the same.
 
 **Wrong guesses.** Filling a shared slot anew would lose the previous release's file in a crash. It is replaced by a whole copy in one step.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The state of 0.5.0 does not say which program a client asked.
 
-**Fix.** None yet. Refusing all such restarts would also stop ordinary workers, and has not been tried.
+**Fix.** None at first. Refusing all such restarts would also stop ordinary workers, and has not been tried.
 
-**Test.** tests/upgrade/test_open_old_batches.py, which is expected to fail.
+**Later.** [Clients no longer count](../../decisions/releases/jobs-by-default.md), which ends this.
+
+**Test.** `test_an_earlier_programs_client_repeats_no_batch`.

@@ -16,4 +16,6 @@ or a batch that the guest has paid and emptied, whose older version would be pai
 
 **Cost.** Going back asks the disk one more question. If that gets no answer, the command only says so on standard error.
 
-**Tests.** `Release.AFileThatWasOnlyOpenedForWritingGoesBack`, `Release.AComparisonNamesWhatTheGuestsDataKeptFromGoingBack` and tests/test_going_back.py. tests/test_open_roots.py shows what stays.
+**Tests.** `Release.AFileThatWasOnlyOpenedForWritingGoesBack`, `Release.AComparisonNamesWhatTheGuestsDataKeptFromGoingBack` and tests/test_going_back.py.
+
+**Later.** [The operator now chooses](../../decisions/releases/going-back-asks.md), before anything has ended.

@@ -6,6 +6,8 @@
 
 **Cause.** `has_paid_unasked` takes the current release to have the highest number.
 
-**Fix.** None yet. Noting each release that pays with no request open passed in a trial, which has had no second reader and no run of the whole suite.
+**Fix.** None at first. Noting each release that pays with no request open passed in a trial, which has had no second reader and no run of the whole suite.
 
-**Test.** tests/test_open_batches.py, which is expected to fail.
+**Later.** [Clients no longer count](../../decisions/releases/jobs-by-default.md), which ends this.
+
+**Test.** `test_another_programs_client_makes_no_worker_of_a_batch`.

@@ -68,7 +68,7 @@ class Restart {
   std::optional<Pace> pace() const;
   void prepare(MachineStart& start);
   bool keeps_back(Epoch& epoch);  // If so, the primary must not record it.
-  void note_exit(GuestExit exit);
+  void note_exit();
 
  private:
   // The states. Each has a `step`, which may be called again at any time.
