@@ -235,7 +235,7 @@ def test_going_back_to_a_finished_job_returns_its_files_and_runs_nothing(c, tmp_
     c.keel("vm", "create", "vm", *options, "--disk", 32, "--no-wait", "--", "pay=bonus", "exit=0")
     c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
     (root / "version").write_text("2")
-    c.keel("vm", "restart", "vm", *options, "--", "say=hello")
+    c.keel("vm", "restart", "vm", *options, "--kind", "worker", "--", "say=hello")
     for _ in range(2):
         c.keel("vm", "restart", "vm", release=1)
         vm = c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")

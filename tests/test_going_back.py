@@ -6,6 +6,7 @@ import pytest
 
 from harness import wait_for
 from test_apply import REFUSED, USAGE, write_vms
+from test_files import PYTHON, python_root
 from test_restart import STARTER, keel
 from test_rollouts import running_apply
 from test_root_growth import filer_root
@@ -59,39 +60,33 @@ def test_choices_that_make_no_sense_are_refused(c, tmp_path):
     assert c.send("vm", "read /fees") == "101"
 
 
-def root_with_both(tmp_path, **files):
-    root = filer_root(tmp_path / "root")
-    shutil.copy(STARTER, root)
-    for name, text in files.items():
-        (root / name).write_text(text)
-    return root
-
-
 def test_a_file_that_is_written_at_sigterm_undoes_going_back(c, tmp_path):
-    root = root_with_both(tmp_path, parting="shipped")
+    shutil.copy(STARTER, root := filer_root(tmp_path / "root"))
+    (root / "parting").write_text("shipped")
     c.keel("vm", "create", "vm", root=root, program="/starter", memory=16, disk=64, kind="worker")
     (root / "parting").unlink()
     c.keel("vm", "restart", "vm", root=root, whole_root=True, program="/filer")
     failed = keel(c, "vm", "restart", "vm", "--back")
     assert failed.returncode == REFUSED and "its own /parting" in failed.stderr
-    assert (c.vm("vm")["program"]["release"], c.send("vm", "size /parting")) == (2, "0")
+    assert (c.vm("vm")["program"]["release"], c.send("vm", "size /parting")) == (2, "1")
 
 
 @pytest.mark.parametrize("policy", ["never", "always"])
 def test_a_release_whose_failed_successor_wrote_its_file_stays_down(c, tmp_path, policy):
-    root = root_with_both(tmp_path, lock="1")
-    c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=64, kind="worker", restart=policy,
-           reconciles=True)
-    (root / "lock").write_text("")
-    # It writes /lock. A rehearsal gives it no outcome, so it fails only when it runs for good.
-    failed = keel(c, "vm", "restart", "vm", "--root", root, "--program", "/starter", "--up-after", 3, "--",
-                  "lock", "pay=x", "abort")
+    root = filer_root(python_root(tmp_path / "root"))
+    (root / "fees").write_text("1")
+    c.keel("vm", "create", "vm", root=root, program="/filer", memory=64, kind="worker", restart=policy)
+    (root / "fees").write_text("100")
+    # It passes its rehearsal, which comes before the old program's SIGTERM.
+    script = "import os; os.write(os.open('/fees', os.O_WRONLY), b'101'); os._exit(os.path.exists('/parting'))"
+    failed = keel(c, "vm", "restart", "vm", "--root", root, "--program", PYTHON, "--up-after", 60, "--", "-c",
+                  script)
     assert failed.returncode == REFUSED and "started afresh, and exited" in failed.stderr
     tries = 2 if policy == "always" else 0
     c.wait_for_vm("vm", lambda vm: vm["state"] == "exited" and vm["program"]["restarts"] >= tries)
-    assert "its own /lock" in c.keel("vm", "logs", "vm")["console"]
-    c.keel("vm", "restart", "vm", release=1, overwrite="/lock")
-    assert c.send("vm", "read /lock") == "1"
+    assert "its own /fees" in c.keel("vm", "logs", "vm")["console"]
+    c.keel("vm", "restart", "vm", release=1, overwrite="/fees")
+    assert c.send("vm", "read /fees") == "1"
 
 
 def test_a_rollout_names_the_file_that_keeps_it_from_going_back(c, tmp_path):

@@ -203,7 +203,7 @@ def test_nor_does_one_that_is_stopped_and_started_late_in_its_grace(c):
         c.wait_for_vm("resumed", lambda now: now["swaps_issued"] == 2)
         time.sleep(1.5)
         c.keel("vm", "stop", "resumed")
-        c.keel("vm", "start", "resumed")
+        c.keel("vm", "start", "resumed", no_wait=True)
     c.wait_for_vm("resumed", lambda now: now["held"])
     acknowledge(c, "resumed")
     assert c.send("resumed", "count") == "1"

@@ -1,6 +1,7 @@
 """No batch or job that began before an upgrade is begun again after it."""
 
 import io
+import itertools
 import os
 import shutil
 import tarfile
@@ -157,5 +158,11 @@ def test_a_workers_restart_from_long_before_the_upgrade_is_not_made_again(site, 
     assert [deploy("1", 2), c.send("vm", "read /version")] == [409, "3"]
     upgrade(site)
     assert [deploy("1", 2), deploy("4", 2), c.send("vm", "read /version")] == [409, 409, "3"]
-    assert [deploy("4", 2, "&old_restarts_settled=true"), deploy("5", 2), deploy("4", 3)] == [200] * 3
-    assert c.send("vm", "read /version") == "5"
+
+    def is_remembered():  # Not before the primary has heard of the new level, a moment after the command.
+        assert deploy(f"4.{next(tries)}", 2, "&old_restarts_settled=true") == 200
+        return deploy("5", 2) == 200
+
+    tries = itertools.count()
+    wait_for(is_remembered, "a restart that needs no confirmation")
+    assert [deploy("6", 2), deploy("5", 3), c.send("vm", "read /version")] == [200, 200, "6"]
