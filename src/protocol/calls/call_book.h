@@ -26,13 +26,15 @@ struct Caller {
   uint64_t ticket = 0;
   uint64_t replaces = 0;  // As in CallAnswer.
   bool asks = false;      // For a large response: see kLargestUnasked.
+  uint64_t exempt = 0;    // The serial under which the kernel lists it as owed, though it is no payment.
 };
 
 struct Call {
   CallId id;
   std::string outlet;
   CallStage stage = CallStage::open;
-  bool has_effect = true;  // False for GET and HEAD, and for what only carries an answer of Keel's own.
+  bool has_effect = true;  // It is a payment (call_kind.h). What only carries an answer of Keel's own is not.
+  bool is_single_use = false;
   Effect effect = Effect::may_have_run;  // An open call that has run only fetches its response again.
   uint64_t digest = 0;
   CallPrint print;
@@ -41,11 +43,13 @@ struct Call {
   bool key_is_programs = false;
   std::string key_header;  // This and the next are the outlet's terms as the call was made.
   Duration key_lifetime{};
+  std::string client_id;  // The outlet's, for each attempt that may have arrived.
 
   std::string callee;  // The name of the VM that it is for, if its outlet is of that kind (vm_calls.h).
   VmId callee_id;      // 0 until it is bound to one.
   uint32_t lane = 0;
-  std::string original;  // In a copy, the VM that made the call, and that its callee knows it by.
+  Generation callee_generation;  // That VM had at least this one before any attempt.
+  std::string original;          // In a copy, the VM that made the call, and that its callee knows it by.
   VmId original_id;
 
   std::vector<CallSender> senders;  // Only the last may still begin an attempt.
@@ -53,6 +57,7 @@ struct Call {
   uint32_t clock_series = 0;        // Of that clock.
   bool maybe_sent = false;          // By any but the last sender.
   bool report_follows = false;      // That one has handed the VM over, and will say how its attempt ended.
+  Duration not_before{};            // By that clock too, if the service has asked for a wait.
   Duration pause{};                 // Its outlet's, while it waits for its turn there.
   bool lacks_senders = false;       // An original, or a holder that was given up, may have sent it as well.
 
@@ -75,9 +80,10 @@ struct Call {
   // Once it is settled.
   uint64_t settled = 0;   // Rises with each such call.
   Duration key_expiry{};  // By the clock of CallPages.
-  bool key_in_pages = false;
 
   bool is_to_vm() const { return !callee.empty(); }
+  // Whether each attempt must be known to later holders. Another VM tells a repeat by its number.
+  bool needs_sender() const { return has_effect || (is_single_use && !is_to_vm()); }
   bool is_known_to_have_run() const;
   bool was_sent_on() const;                   // Some attempt got a 3xx of the kind that can follow the work.
   bool note_status(uint32_t seen);            // False if the one that it has says more about whether it ran.

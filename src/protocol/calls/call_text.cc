@@ -20,36 +20,23 @@ char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + '
 
 bool is_letter_or_digit(char c) { return (lower(c) >= 'a' && lower(c) <= 'z') || (c >= '0' && c <= '9'); }
 
-// Removes the separator too.
-std::string_view take_until(std::string_view& text, char separator) {
-  const std::string_view part = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), part.size() + 1));
-  return part;
-}
-
 template <class Number>
 bool read_whole(std::string_view digits, Number& number, int base = 10) {
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number, base);
   return error == std::errc{} && end == digits.end();
 }
 
-std::string decoded(std::string_view path) {
-  std::string out;
-  for (size_t at = 0; at < path.size(); ++at) {
-    uint8_t byte = 0;
-    const bool escaped =
-        path[at] == '%' && at + 2 < path.size() && read_whole(path.substr(at + 1, 2), byte, 16);
-    out += escaped ? static_cast<char>(byte) : path[at];
-    if (escaped) at += 2;
-  }
-  return out;
+std::string decoded_path(std::string_view target) {
+  std::string path(target.substr(0, target.find('?')));
+  for (int round = 0; round < kMostDecodings; ++round) path = percent_decoded(path);
+  return path;
 }
 
 // Some servers take a backslash for a slash, and end a segment at a semicolon or a zero byte.
+bool ends_segment(char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; }
+
 bool climbs(std::string_view target) {
-  std::string path(target.substr(0, target.find('?')));
-  for (int round = 0; round < kMostDecodings; ++round) path = decoded(path);
-  const auto ends_segment = [](char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; };
+  std::string path = decoded_path(target);
   std::ranges::replace_if(path, ends_segment, '/');
   return (path + '/').find("/../") != std::string::npos;
 }
@@ -60,6 +47,24 @@ bool is_target(std::string_view target) {
 }
 
 }  // namespace
+
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view part = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), part.size() + 1));
+  return part;
+}
+
+std::string percent_decoded(std::string_view text) {
+  std::string out;
+  for (size_t at = 0; at < text.size(); ++at) {
+    uint8_t byte = 0;
+    const bool escaped =
+        text[at] == '%' && at + 2 < text.size() && read_whole(text.substr(at + 1, 2), byte, 16);
+    out += escaped ? static_cast<char>(byte) : text[at];
+    if (escaped) at += 2;
+  }
+  return out;
+}
 
 bool CallField::is(std::string_view other) const { return std::ranges::equal(name, other, {}, lower, lower); }
 
@@ -123,9 +128,22 @@ Result<std::string> key_in(const CallRequest& request, const std::string& key_he
   return "";
 }
 
-void put_key(CallRequest& request, const std::string& key_header, const std::string& key) {
-  std::erase_if(request.fields, [&](const CallField& field) { return field.is(key_header); });
-  request.fields.push_back({key_header, key});
+void set_field(CallRequest& request, const std::string& name, std::string value) {
+  std::erase_if(request.fields, [&](const CallField& field) { return field.is(name); });
+  request.fields.push_back({name, std::move(value)});
+}
+
+std::string plainest_path(std::string_view target) {
+  std::string path = decoded_path(target);
+  std::ranges::replace(path, '\\', '/');
+  std::string plain;
+  for (std::string_view rest = path; !rest.empty();) {
+    std::string_view segment = take_until(rest, '/');
+    segment = {segment.begin(), std::ranges::find_if(segment, ends_segment)};
+    if (segment.empty() || segment == ".") continue;
+    std::ranges::transform(segment, std::back_inserter(plain += '/'), lower);
+  }
+  return plain;
 }
 
 uint64_t digest_of(const std::string& outlet, const CallRequest& request) {
@@ -157,12 +175,13 @@ Result<CallId> parse_call_id(std::string_view text) {
 }
 
 Bytes error_response(CallError error, std::string_view why) {
-  static constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kErrors{
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kErrors{
       {{"400 Bad Request", "invalid"},
        {"503 Service Unavailable", "not-sent"},
        {"409 Conflict", "duplicate"},
        {"422 Unprocessable Entity", "key-reused"},
        {"409 Conflict", "already-made"},
+       {"504 Gateway Timeout", "other-headers"},
        {"504 Gateway Timeout", "in-doubt"},
        {"502 Bad Gateway", "too-large"}}};
   const auto [status, name] = kErrors.at(static_cast<size_t>(error));
