@@ -58,6 +58,7 @@ or is undeclared with a call open, since that may have work in its memory that n
 - **"Read is final."** A forked worker that read an outcome and was then killed let the next worker's keyless retry pay again, with no end of the program for the holder to judge. Two existing tests showed it.
   A child's failure is a fact, so what it had read is unread again. Outcomes whose requests have all ended are left out, or each killed gunicorn worker would owe its latest 1,024.
 - **"Serials count payments."** A write that waited for room took a serial at each try, so 1,500 swaps were listed as 3,001. A serial that was never used is now given back, and the count is capped by the streams' counters.
+- **"The list can drop its oldest."** Once a crash lists all that was read, one busy successor pushed an earlier unread payment into the count. Those that were read now give way first.
 - **"A clean end leaves no entries."** I asserted it, and the daemon died at the first clean end of a program without a port, whose one counting entry is always there.
 
 ## What is not covered

@@ -9,8 +9,8 @@ namespace keel {
 
 KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
 KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
-            (8, value_size), (9, count), (10, unreported),
-            (420, repeats));  // 421 excused an entry from holding.
+            (8, value_size), (9, count), (10, unreported), (420, repeats),
+            (600, was_read));  // 421 excused an entry from holding.
 
 namespace {
 
@@ -41,13 +41,22 @@ void DebtList::append(std::vector<Debt> debts) {
   for (Debt& debt : debts) record(entries_.emplace_back(std::move(debt)));
   if (entries_.size() <= kMostOwedListed + 1) return;
   Debt rest;
-  for (; entries_.size() > kMostOwedListed; drop_first()) {
-    const Debt& first = entries_.front();
-    rest = {.id = first.id,
-            .count = rest.count + first.swaps(),
-            .unreported = rest.unreported || first.unreported};
+  size_t excess = entries_.size() - kMostOwedListed;
+  for (const bool spares_unread : {true, false}) {
+    for (Debt& debt : std::exchange(entries_, {})) {
+      if (excess == 0 || (spares_unread && !debt.was_read && debt.count == 0)) {
+        entries_.push_back(std::move(debt));
+        continue;
+      }
+      --excess;
+      rest = {.id = std::max(rest.id, debt.id),
+              .count = rest.count + debt.swaps(),
+              .unreported = rest.unreported || debt.unreported};
+      journal_.record(device::Extension{kind_, key_of(debt)});
+    }
   }
-  record(entries_.emplace_front(std::move(rest)));
+  const auto place = std::ranges::upper_bound(entries_, rest.id, {}, &Debt::id);
+  record(*entries_.insert(place, std::move(rest)));
 }
 
 void DebtList::decide(uint64_t id, SwapVerdict verdict) {

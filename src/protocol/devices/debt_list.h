@@ -22,6 +22,7 @@ struct Debt {
   uint64_t count = 0;       // Not 0: the entry only stands for so many swaps.
   bool unreported = false;  // No kernel kept a list of those.
   uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
+  bool was_read = false;    // By its program, whose end was unclean.
 
   uint64_t call() const { return repeats != 0 ? repeats : id; }
   uint64_t swaps() const { return std::max<uint64_t>(count, 1); }
@@ -38,7 +39,8 @@ class DebtList {
   void recall();
 
   const std::deque<Debt>& entries() const { return entries_; }  // By rising id.
-  // Beyond kMostOwedListed, the oldest entries give way to one that counts them.
+  // Beyond kMostOwedListed, entries give way to one that counts them: the oldest first, and those that
+  // were read before any that the books surely lack.
   void append(std::vector<Debt> debts);
   void decide(uint64_t id, SwapVerdict verdict);
   void drop_through(uint64_t id);

@@ -79,6 +79,22 @@ TEST_F(DebtsTest, WhatTheKernelHasForgottenIsCounted) {
   EXPECT_EQ(debts.count(), 100);
 }
 
+TEST_F(DebtsTest, WhatWasReadNeverPushesAnUnreadOutcomeOutOfTheList) {
+  pay();
+  owing.list->swaps = std::exchange(owing.list->consumed, {});
+  end(owing, false);
+  for (int program = 0; program < 2; ++program) {
+    load();
+    for (size_t count = 0; count < kMostOwedListed; ++count) pay();
+    end(owing, false);
+  }
+  debts.recall();
+  const auto all = listed();
+  ASSERT_EQ(all.size(), kMostOwedListed + 1);
+  EXPECT_THAT(std::span(all).first(3), ElementsAre(Pair(1, 0), Pair(1026, 1025), Pair(1027, 0)));
+  EXPECT_EQ(debts.count(), 2 * kMostOwedListed + 1);
+}
+
 TEST_F(DebtsTest, NoSwapIsCountedTwice) {
   for (int count = 0; count < 100; ++count) pay();
   owing.last += 5;  // It asked again.
