@@ -51,6 +51,7 @@ inline constexpr Reason kOldKernel{"old_kernel"};  // It cannot say what its pro
 inline constexpr Reason kNeedsStart{"needs_start"};
 inline constexpr Reason kJobUnfinished{"job_unfinished"};
 inline constexpr Reason kJobHasRun{"job_has_run"};
+inline constexpr Reason kOldRestarts{"old_restarts"};
 inline constexpr Reason kOtherLabels{"other_labels"};
 inline constexpr Reason kOtherCopy{"other_copy"};
 inline constexpr Reason kCalleeRestarting{"callee_restarting"};
