@@ -98,6 +98,24 @@ TEST_F(CallOutcomes, ASenderWhoseDaemonHasRestartedIsNotAwaitedForLong) {
   EXPECT_EQ(told(order, 1s), kInDoubt);
 }
 
+TEST_F(CallOutcomes, ASenderThatLivesIsAwaitedThoughItsReportsAreHeldUp) {
+  const uint32_t order = slow_call({}, 2s);
+  ASSERT_TRUE(move_to(B));
+  wait(300ms);
+  const auto jam = hold(a<CallReport>());
+  wait(3s);
+  lift(jam);
+  EXPECT_EQ(told(order), kPaid);
+}
+
+TEST_F(CallOutcomes, ASenderThatDiesAfterAMoveIsAwaitedForASecond) {
+  const uint32_t order = slow_call({});
+  ASSERT_TRUE(move_to(B));
+  wait(300ms);
+  A.lose_power();
+  EXPECT_EQ(told(order, 1s), kInDoubt);
+}
+
 TEST_F(CallOutcomes, MovesAwayFromAllWhoKnewTheSenderLeaveNoDoubt) {
   const uint32_t order = slow_call({}, 14s);
   for (Host* host : {&D, &E, &B, &D, &E}) {

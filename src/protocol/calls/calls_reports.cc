@@ -9,6 +9,7 @@ constexpr Duration kReportWait = 1s - timing::kRetry;
 // A takeover may have waited out a lease for longer than that. The sender then has two heartbeats to show
 // life.
 constexpr Duration kLeastReportWait = 2 * timing::kHeartbeat + 2 * timing::kTick;
+constexpr Duration kLongestReportWait = 5s;  // For a host that lives.
 
 }  // namespace
 
@@ -74,15 +75,19 @@ std::optional<Time> Calls::awaits_report_until(const Call& call) const {
   return context_.now() < until ? std::optional(until) : std::nullopt;
 }
 
-// A host whose daemon has restarted is heard, and has nothing to report. So only reports can put this off
-// for longer than the first wait.
+// A host whose daemon has restarted is heard, and has nothing to report. So its other signs of life put this
+// off only once it is known to have something. On a full link, only its grants' datagrams may be prompt.
 Time Calls::silent_at(const CallSender& sender, bool report_follows) const {
-  if (const auto reported = reported_at_.find(sender.generation); reported != reported_at_.end())
-    return reported->second + kReportWait;
   const auto peer = context_.peers.find(sender.host);
   const bool was_heard = peer != context_.peers.end() && peer->second.heard_at != kLongAgo;
-  if (!was_heard || report_follows) return began_ + kReportWait;
-  return std::clamp(peer->second.heard_at + kReportWait, began_ + kLeastReportWait, began_ + kReportWait);
+  const auto reported = reported_at_.find(sender.generation);
+  const Time since = reported != reported_at_.end() ? reported->second : began_;
+  if (!was_heard) return since + kReportWait;
+  const Time host_silent_at = peer->second.heard_at + kReportWait;
+  if (reported == reported_at_.end() && !report_follows)
+    return std::clamp(host_silent_at, since + kLeastReportWait, since + kReportWait);
+  return std::clamp(std::max(host_silent_at, peer->second.pulse.held_until), since + kReportWait,
+                    since + kLongestReportWait);
 }
 
 // After a hand-over the sender lives, and its calls are merely slow.
