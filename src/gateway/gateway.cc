@@ -111,12 +111,15 @@ void Gateway::check(const HttpRequest& request, HttpRespond respond) {
   if (!url) return respond(refusal(400, "invalid", "the query is malformed", ran));
   const auto query = url->params();
   const auto stopping = query.find("stopping");
-  if (readiness_ == Readiness::stopping && stopping != query.end() && (*stopping).value == "404")
-    return respond(refusal(404, "unavailable", "this host is finishing its requests", ran));
-  const auto answer = [this, ran, respond = std::move(respond)](bool serves) {
-    if (serves && readiness_ != Readiness::stopping)
+  const bool drains = stopping != query.end() && (*stopping).value == "404";
+  // The host may begin to stop while it waits for the VM.
+  const auto answer = [this, ran, drains, respond = std::move(respond)](bool serves) {
+    const Readiness readiness = readiness_;
+    if (readiness == Readiness::stopping && drains)
+      return respond(refusal(404, "unavailable", "this host is finishing its requests", ran));
+    if (serves && readiness != Readiness::stopping)
       return respond({.body = "ready\n", .content_type = "text/plain"});
-    respond(readiness_ == Readiness::ready
+    respond(readiness == Readiness::ready
                 ? refusal(404, "unavailable", "no service of that hostname answers this host", ran)
                 : refusal(503, "unavailable", "this host is starting, stopping or cut off", ran));
   };

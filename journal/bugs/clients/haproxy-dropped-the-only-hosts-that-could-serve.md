@@ -15,6 +15,8 @@ Found by a tester (a model).
 | 503 wherever the VM does not answer | While it is paused, HAProxy would cut the requests that gateways hold for it. After a 404 it leaves them |
 | No second backend | New requests would then get HAProxy's 503, and not be held |
 
+The first version gave 503 if the host began to stop while a check waited for the VM, and HAProxy then cut its payments. `test_haproxy_lets_a_stopping_host_finish_its_requests` showed that.
+
 **Cost.** Each gateway asks a checked VM up to four times a second. An existing haproxy.cfg works as before, and needs the example's changes to gain this.
 
 **Tests.** `tests/test_balancer_checks.py`.
