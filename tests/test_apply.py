@@ -273,7 +273,8 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
 def test_a_worker_runs_again_when_its_rollout_goes_back(c, declare, keys):
     def file(other):
         args = ["handle-term", f"pay={other}", "sleep=600000", "exit=0"]
-        return with_other(declare, other, name="busy", args=args, up_after_s=0.1, safe_to_end="on-exit", **keys)
+        return with_other(declare, other, name="busy", args=args, up_after_s=0.1, safe_to_end="on-exit",
+                          **keys)
 
     c.keel("apply", file("say=1"), watch=0)
     assert refusal(c, "apply", file("abort"), yes=True, watch=0)[0] == REFUSED

@@ -186,8 +186,8 @@ BATCH = {"args": ["pay=jan", "save-on-term"], "disk": 8}
 def test_workers_get_new_secrets_and_earlier_files(c, job, tmp_path, keys):  # noqa: F811
     for token, level in ("first", "info"), ("second", "info"), ("second", "debug"), ("second", "info"):
         (tmp_path / "token").write_text(f"{token}-token")
-        c.keel("apply", job(count=2, args=["save-on-term"], disk=8, env={"LOG": level}, secrets={"TOKEN": "token"},
-                            **keys), yes=True, watch=0)
+        c.keel("apply", job(count=2, args=["save-on-term"], disk=8, env={"LOG": level},
+                            secrets={"TOKEN": "token"}, **keys), yes=True, watch=0)
         assert [c.send(vm, "count") for vm in ("job-1", "job-2")] == ["1"] * 2
 
 
@@ -195,8 +195,8 @@ def test_a_worker_that_has_been_quiet_since_it_paid_gets_new_secrets_and_earlier
         c, job, tmp_path):  # noqa: F811
     def apply_version(version, token="first-token"):
         (tmp_path / "token").write_text(token)
-        c.keel("apply", job(args=[f"say={version}"], secrets={"TOKEN": "token"}, safe_to_end="between-requests"),
-               yes=True, watch=0)
+        c.keel("apply", job(args=[f"say={version}"], secrets={"TOKEN": "token"},
+                            safe_to_end="between-requests"), yes=True, watch=0)
 
     apply_version("v1")
     c.send("job", "do pay=alice")

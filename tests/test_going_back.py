@@ -53,8 +53,10 @@ def test_it_ends_nothing_until_the_operator_has_chosen(c, tmp_path, rehearsal, c
 def test_choices_that_make_no_sense_are_refused(c, tmp_path):
     with_changed_fees(c, tmp_path)
     c.keel("vm", "create", "plain", program=STARTER, kind="worker")
-    for options in (["vm", "--back", "--keep", "fees"], ["vm", "--back", "--keep", "/fees", "--overwrite", "/fees"],
-                    ["vm", "--back", "--keep", "/a\no/fees"], ["vm", "--program", "/filer", "--keep", "/fees"],
+    for options in (["vm", "--back", "--keep", "fees"],
+                    ["vm", "--back", "--keep", "/fees", "--overwrite", "/fees"],
+                    ["vm", "--back", "--keep", "/a\no/fees"],
+                    ["vm", "--program", "/filer", "--keep", "/fees"],
                     ["plain", "--release", 1, "--keep", "/fees"]):
         assert keel(c, "vm", "restart", *options).returncode == USAGE
     assert c.send("vm", "read /fees") == "101"
@@ -78,7 +80,8 @@ def test_a_release_whose_failed_successor_wrote_its_file_stays_down(c, tmp_path,
     c.keel("vm", "create", "vm", root=root, program="/filer", memory=64, kind="worker", restart=policy)
     (root / "fees").write_text("100")
     # It passes its rehearsal, which comes before the old program's SIGTERM.
-    script = "import os; os.write(os.open('/fees', os.O_WRONLY), b'101'); os._exit(os.path.exists('/parting'))"
+    script = "import os; os.write(os.open('/fees', os.O_WRONLY), b'101'); "
+    script += "os._exit(os.path.exists('/parting'))"
     failed = keel(c, "vm", "restart", "vm", "--root", root, "--program", PYTHON, "--up-after", 60, "--", "-c",
                   script)
     assert failed.returncode == REFUSED and "started afresh, and exited" in failed.stderr

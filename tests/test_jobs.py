@@ -107,8 +107,8 @@ def test_a_failed_restart_does_not_run_the_job_that_it_has_ended(c, kind):
     assert payments(c, "ended") == 1
 
 
-@pytest.mark.parametrize("options", [["--kind", "worker"], ["--restart", "on-failure"], ["--safe-to-end", "on-exit"]],
-                         ids=" ".join)
+@pytest.mark.parametrize("options", [
+    ["--kind", "worker"], ["--restart", "on-failure"], ["--safe-to-end", "on-exit"]], ids=" ".join)
 def test_only_a_declaration_lets_a_program_without_a_port_start_again(c, options):
     started(c, "create", "plain")
     assert c.send("plain", "count") == "1"  # Nor does a client make a worker of it.
@@ -150,7 +150,8 @@ def test_a_program_that_is_running_can_be_declared_a_job(c):
 
 @pytest.mark.parametrize("options", [
     ["--kind", "batch"], ["--kind", "job", "--http", 8080], ["--kind", "job", "--restart", "on-failure"],
-    ["--kind", "worker", "--run", "nameless"], ["--run", "served", "--http", 8080], ["--kind", "job", "--run", "_1"]])
+    ["--kind", "worker", "--run", "nameless"], ["--run", "served", "--http", 8080],
+    ["--kind", "job", "--run", "_1"]])
 def test_declarations_that_make_no_sense_are_refused(c, options):
     assert start(c, "create", "senseless", *options).returncode == 2
     assert "senseless" not in [vm["name"] for vm in c.keel("vm", "list")["vms"]]

@@ -156,7 +156,8 @@ def test_a_worker_that_was_replaced_before_the_upgrade_runs_again_once_it_is_dec
 
 
 @released("0.5.0", "0.6.0")
-def test_a_quiet_worker_gets_a_new_secret_and_an_earlier_file_once_it_is_declared(site, tmp_path):  # noqa: F811
+def test_a_quiet_worker_gets_a_new_secret_and_an_earlier_file_once_it_is_declared(
+        site, tmp_path):  # noqa: F811
     def file(version, token="first-token", **keys):
         (tmp_path / "token").write_text(token)
         return write_vms(tmp_path, name="w", program=str(STARTER), args=[f"say={version}"],

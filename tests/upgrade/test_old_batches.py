@@ -21,7 +21,8 @@ from upgrade.test_rolling import PLACES, site  # noqa: F401
 
 @pytest.mark.parametrize("policy", ["never", "on-failure"])
 @pytest.mark.parametrize("site", ["0.4.0"], indirect=True)
-def test_what_may_be_a_batch_is_restarted_only_once_it_is_declared_and_acknowledged(site, tmp_path, policy):  # noqa: F811
+def test_what_may_be_a_batch_is_restarted_only_once_it_is_declared_and_acknowledged(
+        site, tmp_path, policy):  # noqa: F811
     c = site.cluster
     shutil.copy(STARTER, root := filer_root(tmp_path / "root"))
     program = ["vm", "--program", "/starter", "--up-after", 0.1]
@@ -145,8 +146,8 @@ def test_a_workers_restart_from_long_before_the_upgrade_is_not_made_again(site, 
         os.utime(root / "version", (time, time))
         with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
             tar.add(root, ".")
-        return c.call("POST", f"/v1/vms/vm/restart?program=/filer&request={version}{more}", archive.getvalue(),
-                      patience=60, timeout=120).status
+        return c.call("POST", f"/v1/vms/vm/restart?program=/filer&request={version}{more}",
+                      archive.getvalue(), patience=60, timeout=120).status
 
     c, root = site.cluster, filer_root(tmp_path / "root")
     site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 32, "--kind", "worker",
