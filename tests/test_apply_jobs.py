@@ -248,7 +248,7 @@ def test_another_programs_client_makes_no_worker_of_a_batch(c, job, goes_back): 
     assert (c.send("job", "count"), c.vm("job")["swaps_issued"]) == ("1", 2)
 
 
-def test_a_payer_is_restarted_only_if_both_its_releases_are_safe_to_end(c, job):  # noqa: F811
+def test_a_payer_is_restarted_only_if_both_releases_are_safe_to_end(c, job, tmp_path):  # noqa: F811
     def file(version, **keys):
         return job(args=[f"say={version}"], kind="worker", **keys)
 
@@ -259,11 +259,23 @@ def test_a_payer_is_restarted_only_if_both_its_releases_are_safe_to_end(c, job):
     for options in [], ["--plan"], ["--kill"]:
         assert "the file does not say" in refused(c, file("v3"), *options)
         assert "`keel vm set job --safe-to-end between-requests`" in refused(c, file("v3", **safe), *options)
-    # The same program and arguments, so what the file says is true of the running release too.
-    c.keel("apply", file("v2", env={"LOG": "debug"}, **safe), yes=True, watch=0)
+    assert "`keel vm set job " in refused(c, file("v2", env={"MODE": "other"}, **safe))
+    # Only a secret is new, so what the file says is true of the running release too.
+    (tmp_path / "token").write_text("first-token")
+    c.keel("apply", file("v2", secrets={"TOKEN": "token"}, **safe), yes=True, watch=0)
     assert "the file does not say" in refused(c, file("v3"))
     c.keel("apply", file("v3", **safe), yes=True, watch=0)
     assert (c.send("job", "count"), c.vm("job")["swaps_issued"]) == ("1", 1)
+
+
+@pytest.mark.parametrize("old, change", [
+    ({"args": ["say=1", "exit=0"]}, {"env": {"MODE": "loop"}}), ({"args": ["say=1", "exit=0"]}, {"memory": 32}),
+    ({"args": ["say=1"]}, {"env": {"MODE": "loop"}}), ({"args": ["say=1"], "kind": "job"}, {"memory": 32}),
+    ({"args": ["say=1"], "safe_to_end": "between-requests"}, {"memory": 32})], ids=str)
+def test_a_file_does_not_redeclare_a_release_that_it_may_go_back_to(c, job, old, change):  # noqa: F811
+    c.keel("apply", job(**old), watch=0)
+    plan = c.keel("apply", job(**old | change | ON_EXIT | {"kind": "worker"}), plan=True)
+    assert "restart for" in str(plan) and "declare" not in str(plan["changes"])
 
 
 def test_a_successor_that_reconciles_needs_nothing_of_the_running_release(c, job):  # noqa: F811

@@ -23,7 +23,8 @@ for more memory, for a new secret, after going back, and after an upgrade. Each 
 - `--run` stores `kind = job`. Otherwise a later `--safe-to-end` for a whole fleet would make a worker of a named job.
 - A file's first `run` is refused if the program's name and arguments are unchanged. The refusal of a new secret asks for a `run`, and adding one would otherwise pay
   again. To refuse every first name would be simpler, but would stop the usual case of next month's arguments. The comparison only ever refuses.
-- A file's `kind = "worker"` or `safe_to_end` reaches the release that it replaces only if program, files and arguments are the same. It is never withdrawn from that release, to which the rollout may go back.
+- A file's `kind = "worker"` or `safe_to_end` reaches the release that it replaces only if that has none, still runs, and has the same program, files, arguments, variables, port and outlets.
+  At first the program and arguments were enough. A tester (a model) saw that a variable often chooses the role, so a finished batch became a worker, and going back would have run it again.
 - The plan refuses a VM that has ever paid unless both releases can be ended. Otherwise a bad release could be rolled out and not taken back.
   `--finish-within` overrides that and `--kill` does not, and `apply` now sends `kill` only to unfinished jobs and to VMs that do not run. It would let any other program be killed in mid-transfer.
 - A program with a policy or `safe_to_end` that had exited with 0 by itself still stays ended on going back. To drop that mark would have run a finished `on-failure` batch again.

@@ -223,6 +223,11 @@ TEST_F(Restart, AStoppedProgramThatNeedsASwapToEndIsLeftAsItIs) {
 }
 
 TEST_F(Restart, AFailureDoesNotRerunAProgramThatHadEnded) {
+  const VmId id = vm().record().id;
+  const Environment as_worker = holder().node().program(id).value().value().environment;
+  Environment undeclared = as_worker;
+  declared::remove_all(undeclared);
+  holder().run([&] { holder().node().declare(id, as_worker, undeclared, [](const Result<>&) {}); });
   clients.excuse("vm");
   clients.send("vm", {.kind = Order::Kind::exit});
   wait(1s);

@@ -10,8 +10,8 @@ namespace keel::cli {
 
 // Why the file's job cannot be given to the VM, or an empty text.
 std::string obstacle_to_job(const Step& step);
-// What the file says that also holds for the release that it replaces. `is_same_program` includes the files.
-Declarations for_running_release(const Step& step, bool is_same_program);
+// What the file adds to the release that it replaces, if that runs the same program in the same way.
+Declarations for_running_release(const Step& step);
 
 // These are for a whole plan.
 

@@ -110,6 +110,14 @@ void find_reasons_to_restart(Step& step, const Json& wanted, bool other_files) {
     step.replaces.emplace_back("its present release, in place of a restart that waits for its start");
 }
 
+// Arguments, variables or a port can give the same files another role.
+bool runs_the_same(const Step& step, const Json& wanted) {
+  const Json& program = step.now.at("program");
+  const auto is_same = [&](const char* field) { return program.value(field, Json()) == wanted.at(field); };
+  return (!step.declared->root || is_same("name")) &&
+         std::ranges::all_of(std::array{"argv", "env", "http", "outlets"}, is_same);
+}
+
 Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
   if (step.now.at("program").is_null()) {
     step.replaces = {"a program that is not known -> " + program_text(wanted)};
@@ -119,9 +127,8 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
   if (!files) return pass_on(files);
   find_reasons_to_restart(step, wanted, files->changes > 0);
   if (!files->conflicts.empty()) step.obstacle = conflict_message(files->conflicts);
-  const bool is_same_program =
-      files->changes == 0 && (!step.declared->root || step.now.at("program").at("name") == wanted.at("name"));
-  if (!step.replaces.empty()) step.declares_first = for_running_release(step, is_same_program);
+  if (!step.replaces.empty() && files->changes == 0 && runs_the_same(step, wanted))
+    step.declares_first = for_running_release(step);
   return {};
 }
 
