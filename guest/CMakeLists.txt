@@ -13,7 +13,7 @@ target_link_options(keel_kernel_core PUBLIC -static-pie -Wl,--gc-sections -Wl,--
 target_link_options(keel_kernel_core PUBLIC -Wl,--wrap=__mmap)  # See main.cc.
 
 add_executable(keel-kernel)
-add_executable(keel-service-kernel ${services} ${KEEL_VOLUME_SOURCES})
+add_executable(keel-service-kernel ${services} ${KEEL_VOLUME_SOURCES} ${KEEL_TCP_SOURCES})
 # These run only at a start or for an operator, and the kernel takes each VM's memory for good.
 set(at_start copying.cc copy_names.cc linking.cc growth.cc release_store.cc staging.cc switching.cc)
 list(TRANSFORM at_start PREPEND ${PROJECT_SOURCE_DIR}/src/files/)
@@ -26,6 +26,12 @@ set_target_properties(keel-kernel keel-service-kernel PROPERTIES RUNTIME_OUTPUT_
 keel_fuzzer(guest_http_fuzz SOURCES kernel/services/http/messages_fuzz.cc kernel/services/http/messages.cc
             kernel/services/http/reader.cc DEPS keel_base boost_url)
 target_include_directories(guest_http_fuzz PRIVATE . ${PROJECT_SOURCE_DIR}/include)
+
+keel_test(guest_network_test
+  SOURCES testing/network_test.cc testing/stand_ins.cc kernel/sockets/socket.cc kernel/sockets/network/link.cc
+          kernel/sockets/network/network.cc
+  DEPS keel_tcp)
+target_include_directories(guest_network_test PRIVATE . ${PROJECT_SOURCE_DIR}/include)
 
 add_library(keel-vdso MODULE vdso/clocks.cc)
 target_include_directories(keel-vdso PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)

@@ -1,4 +1,4 @@
-// The stack against Linux's TCP. No test has a lower bound on speed, so a busy machine cannot fail one.
+// The stack against Linux's TCP. tcp_bench compares their speeds.
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>

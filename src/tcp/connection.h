@@ -44,11 +44,13 @@ struct KeepAlive {
   Duration idle = 2h;
   Duration interval = 75s;
   int tries = 9;
+  bool operator==(const KeepAlive&) const = default;
 };
 
 struct Options {
   bool no_delay = false;  // TCP_NODELAY: it turns Nagle's rule off.
   std::optional<KeepAlive> keep_alive;
+  bool operator==(const Options&) const = default;
 };
 
 struct Status {

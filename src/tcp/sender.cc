@@ -127,7 +127,8 @@ std::optional<Scoreboard::Span> Sender::choose_new(bool no_delay) const {
 void Sender::fill(Slice& slice, Scoreboard::Span span) const {
   const size_t bytes = std::min(span.end, last()) - span.begin;
   slice.begin = span.begin;
-  KEEL_ASSERT(buffer_.gather(span.begin - front_, bytes, slice.payload) == bytes);
+  const size_t gathered = buffer_.gather(span.begin - front_, bytes, slice.payload);
+  KEEL_ASSERT(gathered == bytes);
   slice.flags = (span.end > last() ? kFin : 0) | (bytes > 0 && span.end >= last() ? kPsh : 0);
 }
 

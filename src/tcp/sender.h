@@ -102,7 +102,7 @@ class Sender {
   bool take_sacks(const Ack& ack, const Scoreboard::Evidence& evidence, Scoreboard::News& news);
   void release(Position acknowledged);
   void count_duplicates(bool is_duplicate, size_t advance);
-  void judge_tail_probe(bool reports_duplicate);
+  void judge_tail_probe(bool came_twice);
   void follow_recovery(const Ack& ack);
   void begin_recovery(Recovery kind);
   void detect_losses(Time now);

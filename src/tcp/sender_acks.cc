@@ -33,7 +33,8 @@ void Sender::take(const Ack& ack, Time now) {
 
   if (advance > 0 && recovery_ != Recovery::fast) congestion_.grow(news.delivered, used_, mss_);
   if (advance > 0 && recovery_ != Recovery::none) follow_recovery(ack);
-  if (probe_end_ != 0 && unacknowledged() >= probe_end_) judge_tail_probe(reports_duplicate);
+  if (probe_end_ != 0 && unacknowledged() >= probe_end_)
+    judge_tail_probe(reports_duplicate || (advance == 0 && ack.bare && ack.sacks.empty()));
   if (sack_) {
     detect_losses(now);
   } else {
@@ -133,8 +134,8 @@ void Sender::count_duplicates(bool is_duplicate, size_t advance) {
 }
 
 // A repeated probe that was not a duplicate has mended a loss, which still counts (RFC 8985, 7.4.2).
-void Sender::judge_tail_probe(bool reports_duplicate) {
-  const bool was_needless = !probe_was_repeat_ || reports_duplicate;
+void Sender::judge_tail_probe(bool came_twice) {
+  const bool was_needless = !probe_was_repeat_ || came_twice;
   if (!was_needless && unacknowledged() == probe_end_) return;  // A report may yet come.
   if (!was_needless) congestion_.halve(congestion_.window(), mss_);
   probe_end_ = 0;

@@ -236,6 +236,24 @@ TEST_F(Sending, ALostTailIsProbedAfterTwoRoundTrips) {
   EXPECT_EQ(stack().totals().timeouts, 0);
 }
 
+TEST_F(Sending, AProbeHalvesTheWindowUnlessThePeerShowsThatItCameTwice) {
+  const std::array<std::optional<In>, 3> signs{In{.ack = 2001, .sacks = {{1001, 2001}}}, In{.ack = 2001},
+                                               std::nullopt};
+  for (const std::optional<In>& sign : signs) {
+    ++ends.local.port;
+    establish();
+    write(2000);
+    EXPECT_EQ(after(2 * kRoundTrip), segments(1001, 2001));
+    answer({.ack = 2001});
+    if (sign) in(*sign);
+    write(1000);
+    answer({.ack = 3001});
+    EXPECT_EQ(write(50'000).size(), sign ? 10 : 5);
+    user()->abort();
+    out();
+  }
+}
+
 TEST_F(Sending, SacksOfBytesNeverSentAreIgnored) {
   establish();
   write(5000);

@@ -1,0 +1,167 @@
+#include "kernel/sockets/network/link.h"
+
+#include <netinet/tcp.h>
+
+#include "base/result.h"
+
+namespace keel::kernel {
+namespace {
+
+constexpr size_t kSocketTakes = 256 * KiB;  // At least.
+
+int number_in(const Socket& socket, int level, int name, int otherwise) {
+  const auto option = socket.options.find({level, name});
+  int number = 0;
+  if (option != socket.options.end()) option->second.copy(reinterpret_cast<char*>(&number), sizeof number);
+  return number == 0 ? otherwise : number;
+}
+
+// Linux refuses values beyond these bounds.
+tcp::Options options_of(const Socket& socket) {
+  tcp::Options options{.no_delay = number_in(socket, IPPROTO_TCP, TCP_NODELAY, 0) != 0};
+  if (number_in(socket, SOL_SOCKET, SO_KEEPALIVE, 0) == 0) return options;
+  tcp::KeepAlive& keep_alive = options.keep_alive.emplace();
+  for (const auto& [name, time] :
+       {std::pair{TCP_KEEPIDLE, &keep_alive.idle}, {TCP_KEEPINTVL, &keep_alive.interval}})
+    *time = 1s * std::clamp(number_in(socket, IPPROTO_TCP, name, static_cast<int>(*time / 1s)), 1, 32'767);
+  keep_alive.tries = std::clamp(number_in(socket, IPPROTO_TCP, TCP_KEEPCNT, keep_alive.tries), 1, 127);
+  return options;
+}
+
+}  // namespace
+
+int errno_of(tcp::Failure failure) {
+  switch (failure) {
+    // clang-format off
+    case tcp::Failure::refused: return ECONNREFUSED;
+    case tcp::Failure::unreachable: return EHOSTUNREACH;
+    case tcp::Failure::reset: return ECONNRESET;
+    case tcp::Failure::timed_out: return ETIMEDOUT;
+    case tcp::Failure::aborted: case tcp::Failure::went_back: return ECONNABORTED;
+    case tcp::Failure::ends_in_use: return EADDRNOTAVAIL;
+    case tcp::Failure::no_room: return ENOBUFS;
+      // clang-format on
+  }
+  return EIO;
+}
+
+Link::End::End(Link* link) : Socket(AF_INET, 0), link_(link) { server = this; }
+
+void Link::End::join(Socket& other) {
+  Socket::join(other);
+  link_->programs_end_ = other.weak_from_this();
+}
+
+Link::Link(tcp::Endpoint remote, std::function<void(Link&)> on_stir) : on_stir_(std::move(on_stir)) {
+  end_.local = address_of(remote);
+  // Whenever this end goes before the program's, the program sees a reset, and never a clean end.
+  const linger abortive{.l_onoff = 1, .l_linger = 0};
+  end_.options[{SOL_SOCKET, SO_LINGER}].assign(reinterpret_cast<const char*>(&abortive), sizeof abortive);
+  watch_.on_change = [this](uint32_t) { on_stir_(*this); };
+  end_.changed.add(watch_);
+}
+
+// The kernel's own listeners, such as the outlet, are for the program alone.
+bool Link::is_served(tcp::Endpoint local) {
+  const Socket* listener = End(nullptr).find(address_of(local));
+  return listener != nullptr && listener->listening() && listener->on_connection == nullptr;
+}
+
+int64_t Link::queue_at_listener(tcp::Connection& connection) {
+  connection_ = &connection;
+  const tcp::Endpoint local = connection.status().ends.local;
+  return is_served(local) ? end_.connect(address_of(local)) : -ECONNREFUSED;
+}
+
+void Link::join(Socket& socket, tcp::Connection& connection) {
+  connection_ = &connection;
+  const int family = socket.local.family;
+  socket.local = address_of(connection.status().ends.local);
+  socket.local.family = family;
+  writer_waits_ = true;
+  end_.join(socket);
+}
+
+bool Link::has_room() {
+  const bool has = connection_->failure() || (connection_->opened() && connection_->room() > 0);
+  writer_waits_ |= !has;
+  return has;
+}
+
+int64_t Link::take_written(std::string_view bytes) {
+  if (const auto failure = connection_->failure()) return -errno_of(*failure);
+  const size_t count = connection_->write(bytes);
+  if (count == 0) throw std::bad_alloc();  // There was room.
+  on_stir_(*this);
+  return static_cast<int64_t>(count);
+}
+
+bool Link::take(std::string_view bytes) {
+  if (!can_pass_on()) return false;  // `work` will tell the connection, which then resets the peer.
+  if (waiting_.empty() && in_socket_ + bytes.size() <= kSocketTakes) {
+    const int64_t count = end_.write(bytes);
+    KEEL_ASSERT(count == std::ssize(bytes));
+    in_socket_ += bytes.size();
+  } else {
+    waiting_.push(bytes);
+  }
+  return true;
+}
+
+void Link::note_read(size_t count) {
+  in_socket_ -= count;
+  connection_->note_read(count);
+  if (in_socket_ == 0 && !waiting_.empty()) {
+    in_socket_ = waiting_.size();
+    // The charge owns nothing. It only makes the socket give the large buffer back.
+    end_.send_whole(std::exchange(waiting_, {}), std::shared_ptr<void>(std::shared_ptr<void>(), this));
+  }
+  on_stir_(*this);
+}
+
+// For a program that leaves some bytes in its socket while it waits for more.
+void Link::pass_on_waiting() {
+  if (waiting_.empty() || in_socket_ >= kSocketTakes / 2 || !can_pass_on()) return;
+  const std::string_view some = waiting_.view().substr(0, kSocketTakes / 2);
+  const int64_t count = end_.write(some);
+  KEEL_ASSERT(count == std::ssize(some));
+  in_socket_ += some.size();
+  waiting_.drop(some.size());
+  if (waiting_.empty()) waiting_.shrink();
+}
+
+// False if the program is done with the connection.
+bool Link::follow_program() {
+  const bool has_reset = end_.take_error() != 0;
+  if (has_reset || end_.peer_closed()) {
+    has_reset ? connection_->abort() : connection_->close();
+    return false;
+  }
+  if (end_.peer_has_finished() && connection_->can_write()) connection_->shut_down();
+  if (const tcp::Options options = options_of(*programs_end_.lock()); options != options_)
+    connection_->set_options(options_ = options);
+  return true;
+}
+
+void Link::pass_on_failure() {
+  const tcp::Failure failure = *connection_->failure();
+  if (failure != tcp::Failure::reset) programs_end_.lock()->fail_connect(errno_of(failure));
+  connection_->abort();
+}
+
+bool Link::work() {
+  pass_on_waiting();
+  if (!follow_program()) return false;
+  if (writer_waits_ && has_room()) {
+    writer_waits_ = false;
+    end_.wake_writer();
+  }
+  // Every byte that was acknowledged reaches the program before any end does.
+  if (!waiting_.empty()) return true;
+  if (connection_->peer_finished() && !std::exchange(has_passed_end_, true)) end_.shutdown(SHUT_WR);
+  if (!connection_->failure()) return true;
+  pass_on_failure();
+  return false;
+}
+
+}  // namespace keel::kernel

@@ -1,0 +1,73 @@
+// Joins one TCP connection to the kernel's end of an ordinary pair of sockets. So the program's end keeps all
+// that it already knows of poll, fork, peeking and errors.
+#pragma once
+
+#include "kernel/sockets/socket.h"
+#include "tcp/connection.h"
+
+namespace keel::kernel {
+
+inline Address address_of(tcp::Endpoint end) {
+  return {.family = AF_INET, .port = end.port, .any = false, .ipv4 = true, .host = end.address};
+}
+
+int errno_of(tcp::Failure failure);
+
+class Link final : public tcp::User, public boost::intrusive::list_base_hook<AutoUnlink> {
+ public:
+  // `on_stir` asks for a call to `work`. It must not throw.
+  Link(tcp::Endpoint remote, std::function<void(Link&)> on_stir);
+
+  // Whether one of the program's sockets listens there.
+  static bool is_served(tcp::Endpoint local);
+  // Puts a new socket in that listener's queue. It gives 0, -EAGAIN if that is full, or -ECONNREFUSED.
+  int64_t queue_at_listener(tcp::Connection& connection);
+  // The socket becomes writable, or fails, when the handshake ends.
+  void join(Socket& socket, tcp::Connection& connection);
+
+  // Passes on what either end has done. False once the link has given its connection up, and must be
+  // destroyed.
+  bool work();  // After std::bad_alloc it can be called again.
+
+  bool take(std::string_view bytes) override;
+  void changed() override { on_stir_(*this); }
+
+ private:
+  class End final : public Socket, SocketServer {
+   public:
+    explicit End(Link* link);
+
+    using Socket::find;
+    void join(Socket& other) override;
+
+   private:
+    int64_t take(std::string_view bytes) override { return link_->take_written(bytes); }
+    bool has_room() const override { return link_->has_room(); }
+    void note_read(size_t count) override { link_->note_read(count); }
+
+    Link* link_;
+  };
+
+  int64_t take_written(std::string_view bytes);
+  bool has_room();
+  void note_read(size_t count);
+  bool can_pass_on() const { return !end_.peer_closed() && !end_.finished(); }
+  void pass_on_waiting();
+  bool follow_program();
+  void pass_on_failure();
+
+  std::function<void(Link&)> on_stir_;
+  tcp::Connection* connection_ = nullptr;
+  End end_{this};
+  Watch watch_;
+  std::weak_ptr<Socket> programs_end_;
+  tcp::Options options_;
+
+  // A window can be larger than a socket, so what does not fit waits here.
+  ByteQueue waiting_;
+  size_t in_socket_ = 0;
+  bool writer_waits_ = false;
+  bool has_passed_end_ = false;
+};
+
+}  // namespace keel::kernel

@@ -1,0 +1,105 @@
+#include "kernel/sockets/network/network.h"
+
+namespace keel::kernel {
+namespace {
+
+// The library's own resource asks for aligned memory, and so would bypass the kernel's `operator new`, which
+// keeps large buffers from taking the last of the heap.
+class Heap final : public std::pmr::memory_resource {
+  void* do_allocate(size_t size, size_t) override { return ::operator new(size); }
+  void do_deallocate(void* memory, size_t, size_t) override { ::operator delete(memory); }
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+};
+
+tcp::Settings on_kernels_heap(tcp::Settings settings) {
+  static Heap heap;
+  settings.memory = &heap;
+  return settings;
+}
+
+}  // namespace
+
+Network::Network(uint32_t address, tcp::Settings settings, Device& device)
+    : address_(address), device_(device), stack_(on_kernels_heap(settings), this) {}
+
+// All that can run out of memory comes first. To add the node later cannot fail.
+Network::Links::node_type Network::make_link(tcp::Endpoint remote) {
+  auto link = std::make_unique<Link>(remote, [this](Link& stirred) {
+    if (!stirred.is_linked()) stirred_.push_back(stirred);
+    device_.flush_soon();
+  });
+  Links one;
+  const Link* key = link.get();
+  return one.extract(one.emplace(key, std::move(link)).first);
+}
+
+int64_t Network::connect(Socket& socket, const Address& remote, Time now) {
+  const tcp::Ends ends{{address_, socket.local.port}, {remote.host, remote.port}};
+  auto node = make_link(ends.remote);
+  const auto connection = stack_.connect(ends, *node.mapped(), now);
+  if (!connection) return -errno_of(connection.error());
+  node.mapped()->join(socket, **connection);
+  links_.insert(std::move(node));
+  device_.flush_soon();
+  return 0;
+}
+
+Network::Answer Network::consider(const tcp::Ends& ends) {
+  // A program trusts a peer that seems to be within its VM.
+  const bool seems_local =
+      ends.remote.address == address_ || ends.remote.address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  if (ends.local.address != address_ || seems_local) return Answer::ignore;
+  try {
+    return Link::is_served(ends.local) ? Answer::admit : Answer::refuse;
+  } catch (const std::bad_alloc&) {
+    return Answer::ignore;
+  }
+}
+
+tcp::User* Network::accept(tcp::Connection& connection) {
+  auto node = make_link(connection.status().ends.remote);
+  const int64_t result = node.mapped()->queue_at_listener(connection);
+  if (result == 0) return links_.insert(std::move(node)).position->second.get();
+  if (result != -EAGAIN) connection.abort();
+  return nullptr;
+}
+
+void Network::receive(std::string_view packet, Time now) {
+  stack_.receive(packet, now);
+  device_.flush_soon();
+}
+
+// A link stays in the list while it works, since its own work stirs it.
+void Network::work(LinkList& starved) {
+  while (!stirred_.empty()) {
+    Link& link = stirred_.front();
+    try {
+      if (link.work()) {
+        link.unlink();
+      } else {
+        links_.erase(&link);
+      }
+    } catch (const std::bad_alloc&) {
+      link.unlink();
+      starved.push_back(link);
+    }
+  }
+}
+
+Time Network::flush(Time now) {
+  LinkList starved;
+  // The stack's timers can stir links, and links can give the stack more to send.
+  do {
+    work(starved);
+    while (device_.has_room()) {
+      const auto packet = stack_.next_packet(now);
+      if (!packet) break;
+      device_.send(*packet);
+    }
+  } while (!stirred_.empty());
+  stirred_.swap(starved);
+  return std::min(device_.has_room() ? stack_.deadline() : Time::max(),
+                  stirred_.empty() ? Time::max() : now + Duration(Timer::kRetryAfter));
+}
+
+}  // namespace keel::kernel

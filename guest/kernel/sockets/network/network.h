@@ -1,0 +1,55 @@
+// The VM's TCP connections to other machines. It has no clock, timer or ring of its own: see `Device`.
+#pragma once
+
+#include <map>
+
+#include "kernel/sockets/network/link.h"
+#include "tcp/stack.h"
+
+namespace keel::kernel {
+
+class Network final : tcp::Listener {
+ public:
+  class Device {
+   public:
+    virtual bool has_room() const = 0;  // For any one packet. When this becomes true, call `flush`.
+    virtual void send(const tcp::Packet& packet) = 0;
+    // Call `flush` before the VM next idles, or after some 200 µs, so that a reply can carry its request's
+    // ACK. It must not throw.
+    virtual void flush_soon() = 0;
+
+   protected:
+    ~Device() = default;
+  };
+
+  // Of the settings, it chooses the memory itself.
+  Network(uint32_t address, tcp::Settings settings, Device& device);
+
+  // Begins a handshake for a TCP socket that is not connected. It gives 0 or -errno.
+  int64_t connect(Socket& socket, const Address& remote, Time now);
+  void receive(std::string_view packet, Time now);
+  // Call it between system calls. It gives the time by which to call it again, and does not throw.
+  Time flush(Time now);
+
+  // For `resume`, `abort_all`, the table and the totals. Call `flush` after the first two, and before the
+  // others.
+  tcp::Stack& stack() { return stack_; }
+
+ private:
+  using LinkList = boost::intrusive::list<Link, SizeNotKept>;
+  using Links = std::map<const Link*, std::unique_ptr<Link>>;
+
+  Answer consider(const tcp::Ends& ends) override;
+  tcp::User* accept(tcp::Connection& connection) override;
+
+  Links::node_type make_link(tcp::Endpoint remote);
+  void work(LinkList& starved);
+
+  const uint32_t address_;
+  Device& device_;
+  tcp::Stack stack_;
+  LinkList stirred_;
+  Links links_;
+};
+
+}  // namespace keel::kernel

@@ -1,0 +1,318 @@
+// The kernel's real sockets and network, with the test as the program, and a second stack as the peer.
+#include "kernel/sockets/network/network.h"
+
+#include <gtest/gtest.h>
+#include <netinet/tcp.h>
+
+#include "tcp/testing/path.h"
+#include "tcp/testing/recorder.h"
+
+namespace keel::kernel {
+namespace {
+
+constexpr uint32_t kOurs = 0x0a000001;
+constexpr uint32_t kTheirs = 0x0a000002;
+constexpr uint16_t kPort = 80;
+
+class GuestNetwork : public testing::Test, Network::Device {
+ protected:
+  bool has_room() const override { return ring_has_room; }
+  void send(const tcp::Packet& packet) override {
+    ++packets_sent;
+    if (!is_cut) peer.receive(packet.bytes(), now);
+  }
+  void flush_soon() override { due_ = kLongAgo; }
+
+  // It flushes only when the network has asked, so a lost wake-up shows.
+  void settle() {
+    while (due_ <= now || peer.deadline() <= now) {
+      if (due_ <= now) due_ = network.flush(now);
+      while (const auto packet = peer.next_packet(now))
+        if (!is_cut) network.receive(packet->bytes(), now);
+    }
+  }
+  void pass(Duration time) {
+    for (const Time end = now + time; settle(), now < end;) now = std::min({end, due_, peer.deadline()});
+  }
+
+  static SocketPointer listen(int backlog = 9,
+                              Address address = {.family = AF_INET, .port = kPort, .ipv4 = true}) {
+    auto listener = std::make_shared<Socket>(address.family, 0);
+    EXPECT_EQ(listener->bind(std::move(address)), 0);
+    EXPECT_EQ(listener->listen(backlog), 0);
+    return listener;
+  }
+
+  tcp::Recorder& dial_in(uint32_t from = kTheirs) {
+    tcp::Recorder& caller = peers.connect(peer, {{from, 0}, {kOurs, kPort}}, now);
+    settle();
+    return caller;
+  }
+
+  void dial_out() {
+    socket = std::make_shared<Socket>(AF_INET, O_NONBLOCK);
+    ASSERT_EQ(network.connect(*socket, address_of({kTheirs, kPort}), now), 0);
+  }
+  void open() {
+    dial_out();
+    settle();
+  }
+
+  tcp::Recorder& theirs() { return peers.all.back(); }
+
+  std::string read(size_t most = 64 * KiB) {
+    std::string bytes(most, '\0');
+    result = socket->read(bytes);
+    return bytes.substr(0, std::max<int64_t>(result, 0));
+  }
+  std::string read_all() {
+    std::string all;
+    do all += read();
+    while (result > 0);
+    return all;
+  }
+
+  // Until the window is several times what a socket holds, and full.
+  std::string fill_a_wide_window() {
+    const std::string bytes = tcp::Chance(1).bytes(4 * MiB);
+    std::string_view unsent = bytes;
+    for (size_t got = 0; got < MiB; got += read_all().size()) {
+      unsent.remove_prefix(theirs()->write(unsent));
+      pass(10ms);
+    }
+    const size_t begin = network.stack().table()[0].received;
+    for (int turn = 0; turn < 20; ++turn, pass(10ms)) unsent.remove_prefix(theirs()->write(unsent));
+    EXPECT_GT(network.stack().totals().unread, MiB);
+    return bytes.substr(begin, network.stack().totals().unread);
+  }
+
+  template <class T>
+  void set_option(int level, int name, T value) {
+    socket->options[{level, name}].assign(reinterpret_cast<const char*>(&value), sizeof value);
+  }
+
+  Time now{1h};
+  bool is_cut = false;
+  bool ring_has_room = true;
+  int packets_sent = 0;
+  tcp::Recorders peers;
+  tcp::Stack peer{{}, &peers};
+  Network network{kOurs, {}, *this};
+  SocketPointer socket;
+  int64_t result = 0;
+
+ private:
+  Time due_ = Time::max();
+};
+
+TEST_F(GuestNetwork, AListenerGetsAConnectionWithThePeersAddressAndAReplyIsOnePacket) {
+  const SocketPointer listener = listen();
+  dial_in();
+  socket = listener->accept();
+  ASSERT_TRUE(socket);
+  EXPECT_EQ(socket->remote->host, kTheirs);
+  EXPECT_EQ(socket->remote->port, theirs()->status().ends.local.port);
+  EXPECT_EQ(socket->local.host, kOurs);
+
+  packets_sent = 0;
+  theirs()->write("request");
+  settle();
+  EXPECT_EQ(read(), "request");
+  EXPECT_EQ(socket->write("reply"), 5);
+  pass(1s);
+  EXPECT_EQ(theirs().received, "reply");
+  EXPECT_EQ(packets_sent, 1);
+}
+
+TEST_F(GuestNetwork, AListenerForBothFamiliesGetsItToo) {
+  const SocketPointer listener = listen(9, {.family = AF_INET6, .port = kPort});
+  dial_in();
+  socket = listener->accept();
+  ASSERT_TRUE(socket);
+  EXPECT_TRUE(socket->remote->family == AF_INET6 && socket->remote->ipv4);
+}
+
+TEST_F(GuestNetwork, NeitherAClosedPortNorLoopbackNorTheKernelsOwnListenerIsReached) {
+  EXPECT_EQ(dial_in()->failure(), tcp::Failure::refused);
+  SocketPointer listener = listen(9, loopback(kPort));
+  EXPECT_EQ(dial_in()->failure(), tcp::Failure::refused);
+  listener.reset();
+  listener = listen();
+  for (const uint32_t pretended : {INADDR_LOOPBACK, kOurs}) EXPECT_FALSE(dial_in(pretended)->opened());
+  listener->on_connection = [](SocketPointer) { ADD_FAILURE(); };
+  EXPECT_EQ(dial_in()->failure(), tcp::Failure::refused);
+}
+
+TEST_F(GuestNetwork, AFullBacklogDelaysAConnectionAndLosesNoneOfItsBytes) {
+  const SocketPointer listener = listen(0);
+  dial_in();
+  dial_in()->write("early");
+  settle();
+  EXPECT_TRUE(listener->accept());
+  EXPECT_FALSE(listener->accept());
+  pass(2s);
+  socket = listener->accept();
+  ASSERT_TRUE(socket);
+  EXPECT_EQ(read(), "early");
+}
+
+TEST_F(GuestNetwork, AConnectionThatIsNeverAcceptedIsReset) {
+  SocketPointer listener = listen();
+  dial_in();
+  listener.reset();
+  settle();
+  EXPECT_EQ(theirs()->failure(), tcp::Failure::reset);
+}
+
+TEST_F(GuestNetwork, AnOutgoingSocketIsWritableOnlyAfterItsHandshake) {
+  dial_out();
+  EXPECT_EQ(socket->events(), 0);
+  EXPECT_EQ(socket->write("x"), -EAGAIN);
+  uint32_t woken = 0;
+  Watch watch;
+  watch.on_change = [&](uint32_t events) { woken |= events; };
+  socket->changed.add(watch);
+  settle();
+  EXPECT_EQ(woken, POLLOUT);
+  EXPECT_EQ(socket->events(), POLLOUT);
+  EXPECT_EQ(socket->local.port, theirs()->status().ends.remote.port);
+}
+
+TEST_F(GuestNetwork, AFailedHandshakeGivesItsReason) {
+  peers.answer = tcp::Listener::Answer::refuse;
+  open();
+  EXPECT_EQ(*socket->events() & (POLLERR | POLLOUT), POLLERR | POLLOUT);
+  EXPECT_EQ(socket->take_error(), ECONNREFUSED);
+  is_cut = true;
+  open();
+  pass(4min);
+  EXPECT_EQ(socket->take_error(), ETIMEDOUT);
+}
+
+TEST_F(GuestNetwork, EachDirectionEndsByItself) {
+  open();
+  socket->write("last");
+  socket->shutdown(SHUT_WR);
+  settle();
+  EXPECT_TRUE(theirs()->peer_finished());
+  theirs()->write("answer");
+  theirs()->shut_down();
+  settle();
+  EXPECT_EQ(read_all(), "answer");
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(GuestNetwork, AWriterThatFindsNoRoomIsWokenAndItsCloseLosesNothing) {
+  const std::string bytes = tcp::Chance(1).bytes(10 * MiB);
+  open();
+  bool may_write = true;
+  Watch watch;
+  watch.on_change = [&](uint32_t events) { may_write |= (events & POLLOUT) != 0; };
+  socket->changed.add(watch);
+  for (std::string_view unsent = bytes; !unsent.empty();) {
+    if (!may_write) pass(10ms);
+    ASSERT_TRUE(may_write);
+    result = socket->write(unsent);
+    may_write = result != -EAGAIN;
+    unsent.remove_prefix(std::max<int64_t>(result, 0));
+  }
+  socket.reset();
+  EXPECT_GT(network.stack().totals().unacknowledged, 0);
+  pass(1s);
+  EXPECT_TRUE(theirs().received == bytes && theirs()->peer_finished());
+  EXPECT_EQ(network.stack().totals().unacknowledged + network.stack().totals().unacknowledged_fins, 0);
+}
+
+TEST_F(GuestNetwork, AcknowledgedBytesBeyondASocketsSizeAreReadBeforeAReset) {
+  open();
+  const std::string unread = fill_a_wide_window();
+  theirs()->abort();
+  settle();
+  EXPECT_EQ(socket->write("x"), -ECONNRESET);
+  EXPECT_TRUE(read_all() == unread);
+  settle();
+  read();
+  EXPECT_EQ(result, -ECONNRESET);
+}
+
+TEST_F(GuestNetwork, AProgramThatLeavesAFewBytesInItsSocketStillGetsMore) {
+  open();
+  const std::string unread = fill_a_wide_window();
+  std::string got;
+  while (got.size() < unread.size()) {
+    ASSERT_GT(socket->unread().size(), 3);
+    got += read(socket->unread().size() - 3);
+    settle();
+  }
+  EXPECT_TRUE(got.starts_with(unread));
+}
+
+TEST_F(GuestNetwork, AnUncleanCloseIsAReset) {
+  const std::array<std::function<void()>, 4> closes{
+      [this] { theirs()->write("unread"), settle(), socket.reset(); },
+      [this] {
+        socket.reset(), theirs()->write("late"), network.receive(peer.next_packet(now)->bytes(), now);
+      },
+      [this] { socket->shutdown(SHUT_RDWR), theirs()->write("unwanted"); },
+      [this] {
+        set_option(SOL_SOCKET, SO_LINGER, linger{1, 0}), socket.reset();
+      }};
+  for (const auto& close : closes) {
+    open();
+    close();
+    pass(1s);
+    EXPECT_EQ(theirs()->failure(), tcp::Failure::reset);
+    EXPECT_EQ(network.stack().totals().connections + network.stack().totals().unread, 0);
+  }
+}
+
+TEST_F(GuestNetwork, AbortingAllNeverLooksLikeACleanEnd) {
+  open();
+  network.stack().abort_all();
+  settle();
+  read();
+  EXPECT_EQ(result, -ECONNABORTED);
+  EXPECT_EQ(theirs()->failure(), tcp::Failure::reset);
+}
+
+TEST_F(GuestNetwork, TheSocketsOptionsTakeEffect) {
+  open();
+  for (const char* piece : {"a", "b"}) socket->write(piece), settle();
+  EXPECT_EQ(theirs().received, "a");
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+  socket->write("c");
+  settle();
+  EXPECT_EQ(theirs().received, "abc");
+  pass(1s);
+  is_cut = true;
+  pass(12s);
+  EXPECT_EQ(socket->take_error(), 0);
+  pass(1s);
+  EXPECT_EQ(socket->take_error(), ETIMEDOUT);
+}
+
+TEST_F(GuestNetwork, AProgramThatGivesUpBytesThatStillWaitResetsThePeer) {
+  open();
+  fill_a_wide_window();
+  read(socket->unread().size() - 1);
+  socket->shutdown(SHUT_RDWR);
+  settle();
+  EXPECT_EQ(theirs()->failure(), tcp::Failure::reset);
+}
+
+TEST_F(GuestNetwork, AFullRingOnlyDelaysPackets) {
+  open();
+  ring_has_room = false;
+  socket->write("held");
+  pass(1h);
+  ring_has_room = true;
+  network.flush(now);
+  EXPECT_EQ(theirs().received, "held");
+}
+
+}  // namespace
+}  // namespace keel::kernel
