@@ -16,6 +16,9 @@ constexpr uint16_t kPort = 80;
 
 class GuestNetwork : public testing::Test, Network::Device {
  protected:
+  GuestNetwork() { network.resume(kOurs, now); }
+
+  void ended(const tcp::Ends&, const tcp::Loss& loss) override { endings.push_back(loss); }
   bool has_room() const override { return ring_has_room; }
   void send(const tcp::Packet& packet) override {
     ++packets_sent;
@@ -97,7 +100,8 @@ class GuestNetwork : public testing::Test, Network::Device {
   int packets_sent = 0;
   tcp::Recorders peers;
   tcp::Stack peer{{}, &peers};
-  Network network{kOurs, {}, *this};
+  std::vector<tcp::Loss> endings;
+  Network network{{}, *this};
   SocketPointer socket;
   int64_t result = 0;
 
@@ -139,7 +143,7 @@ TEST_F(GuestNetwork, NeitherAClosedPortNorLoopbackNorTheKernelsOwnListenerIsReac
   listener.reset();
   listener = listen();
   for (const uint32_t pretended : {INADDR_LOOPBACK, kOurs}) EXPECT_FALSE(dial_in(pretended)->opened());
-  listener->on_connection = [](SocketPointer) { ADD_FAILURE(); };
+  listener->on_connection = [](SocketPointer) { ADD_FAILURE(); };  // NOLINT(*-unnecessary-value-param)
   EXPECT_EQ(dial_in()->failure(), tcp::Failure::refused);
 }
 
@@ -302,6 +306,28 @@ TEST_F(GuestNetwork, AProgramThatGivesUpBytesThatStillWaitResetsThePeer) {
   socket->shutdown(SHUT_RDWR);
   settle();
   EXPECT_EQ(theirs()->failure(), tcp::Failure::reset);
+}
+
+TEST_F(GuestNetwork, TheDeviceLearnsWhatWentWithAClosedSocket) {
+  open();
+  is_cut = true;
+  socket->write("never");
+  socket.reset();
+  pass(1h);
+  EXPECT_EQ(endings, (std::vector<tcp::Loss>{{.unacknowledged = 5}}));
+}
+
+TEST_F(GuestNetwork, AResumeSendsWhatWasLostAndOnlyNewConnectionsGetANewAddress) {
+  open();
+  is_cut = true;
+  socket->write("again");
+  settle();
+  is_cut = false;
+  network.resume(kOurs + 9, now);
+  settle();
+  EXPECT_EQ(theirs().received, "again");
+  open();
+  EXPECT_EQ(theirs()->status().ends.remote.address, kOurs + 9);
 }
 
 TEST_F(GuestNetwork, AFullRingOnlyDelaysPackets) {

@@ -96,6 +96,7 @@ void ControlBlock::abort() {
 // True if the connection is closed, for this or any other reason.
 bool ControlBlock::carry_out_abort() {
   if (hold_ == Hold::aborted) {
+    if (!failure_) loss_.unread += receiver_.unread();
     receiver_.note_read(receiver_.unread());
     if (state_ != State::time_wait) fail_with_reset(Failure::aborted);
   }
@@ -105,6 +106,7 @@ bool ControlBlock::carry_out_abort() {
 void ControlBlock::finish(std::optional<Failure> failure) {
   KEEL_ASSERT(state_ != State::closed);
   if (state_ != State::time_wait) failure_ = failure;
+  if (user_ == nullptr) loss_.unacknowledged = sender_.queued();
   sender_.abandon();
   receiver_.discard_ahead();
   enter(State::closed);

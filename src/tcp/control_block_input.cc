@@ -189,8 +189,9 @@ ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Positi
     establish(segment, now);
   }
   if (acknowledged > sender_.next() && shows_lost_past(segment, acknowledged, now)) {
+    reset_to_send_ = segment.acknowledgment;  // The only number that the peer accepts.
     finish(Failure::went_back);
-    return Verdict::answer_with_reset;
+    return Verdict::done;
   }
   if (acknowledged > sender_.next() || acknowledged + sender_.largest_window() < sender_.unacknowledged()) {
     challenge(now);  // RFC 5961, section 5.

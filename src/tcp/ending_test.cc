@@ -132,6 +132,22 @@ TEST_F(Ending, ACloseWithUnreadBytesIsAReset) {
   EXPECT_EQ(stack().totals().unread, 0);
 }
 
+TEST_F(Ending, TheListenerHearsOfLostBytesOnlyIfNoUserDoes) {
+  for (const bool closes : {false, true}) {
+    write(5);
+    if (closes) user()->close();
+    in({.flags = kRst});
+    ++ends.local.port;
+    establish();
+  }
+  user().reads = false;
+  in({.size = 7});
+  write(3);
+  user()->close();
+  out();
+  EXPECT_EQ(users.losses, (std::vector<Loss>{{5, 0}, {3, 7}}));
+}
+
 TEST_F(Ending, BytesThatComeAfterACloseGetAResetAndNoAck) {
   user()->close();
   out();
@@ -214,7 +230,8 @@ TEST_F(Ending, AnAckOfBytesNeverSentAbortsWithAResetThatThePeerAccepts) {
   in({.size = 5, .ack = 2});
   EXPECT_EQ(user()->failure(), Failure::went_back);
   EXPECT_EQ(user().received, "");
-  EXPECT_EQ(out(), Lines{"R 2"});
+  EXPECT_TRUE(users.departed.empty());
+  EXPECT_EQ(out(), Lines{"R 2 ack 1"});
 }
 
 TEST_F(Ending, SuchAnAckNeedsAValidSegmentAndEitherANearNumberOrOurTimestamp) {

@@ -268,7 +268,9 @@ class Stack::Engine {
     if (shelf != Shelf::gone) return;
     by_ends_.erase(block.ends());
     --commons_.totals.connections;
-    if (listener_ != nullptr) listener_->gone(block.ends());
+    if (listener_ == nullptr) return;
+    if (block.loss() != Loss{}) listener_->lost(block.loss());
+    listener_->gone(block.ends());
   }
 
   void destroy(ControlBlock& block) {

@@ -17,6 +17,12 @@
 
 namespace keel::tcp {
 
+struct Loss {
+  uint32_t unacknowledged = 0;
+  uint32_t unread = 0;
+  bool operator==(const Loss&) const = default;
+};
+
 // The stack calls these from within its own functions. They may use any Connection, but not the Stack.
 class Listener {
  public:
@@ -34,6 +40,8 @@ class Listener {
   virtual User* accept(Connection& connection) = 0;
   // A connection, in either direction, has sent its last packet, and its ends are free. It must not throw.
   virtual void gone(const Ends&) {}
+  // Just before that, if bytes went with a connection whose user had given it up, and so learns nothing.
+  virtual void lost(const Loss&) {}
 
  protected:
   ~Listener() = default;

@@ -36,6 +36,7 @@ struct Recorders final : Listener {
     all.emplace_back().connection = &connection;
     return &all.back();
   }
+  void lost(const Loss& loss) override { losses.push_back(loss); }
   void gone(const Ends& ends) override { departed.push_back(ends); }
 
   Recorder& connect(Stack& stack, const Ends& ends, Time now) {
@@ -48,6 +49,7 @@ struct Recorders final : Listener {
   bool is_full = false;
   std::deque<Recorder> all;
   std::vector<Ends> departed;
+  std::vector<Loss> losses;
 };
 
 }  // namespace keel::tcp

@@ -19,8 +19,14 @@ tcp::Settings on_kernels_heap(tcp::Settings settings) {
 
 }  // namespace
 
-Network::Network(uint32_t address, tcp::Settings settings, Device& device)
-    : address_(address), device_(device), stack_(on_kernels_heap(settings), this) {}
+Network::Network(tcp::Settings settings, Device& device)
+    : device_(device), stack_(on_kernels_heap(settings), this) {}
+
+void Network::resume(uint32_t address, Time now) {
+  address_ = address;
+  stack_.resume(now);
+  device_.flush_soon();
+}
 
 // All that can run out of memory comes first. To add the node later cannot fail.
 Network::Links::node_type Network::make_link(tcp::Endpoint remote) {

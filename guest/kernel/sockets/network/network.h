@@ -17,22 +17,26 @@ class Network final : tcp::Listener {
     // Call `flush` before the VM next idles, or after some 200 µs, so that a reply can carry its request's
     // ACK. It must not throw.
     virtual void flush_soon() = 0;
+    // A connection has sent its last packet. This may come while there is no room, and must not throw.
+    virtual void ended(const tcp::Ends& ends, const tcp::Loss& loss) = 0;
 
    protected:
     ~Device() = default;
   };
 
   // Of the settings, it chooses the memory itself.
-  Network(uint32_t address, tcp::Settings settings, Device& device);
+  Network(tcp::Settings settings, Device& device);
+
+  // On each runner, before any packet. Connections keep the address with which they began.
+  void resume(uint32_t address, Time now);
 
   // Begins a handshake for a TCP socket that is not connected. It gives 0 or -errno.
   int64_t connect(Socket& socket, const Address& remote, Time now);
-  void receive(std::string_view packet, Time now);
+  void receive(std::string_view packet, Time now);  // Whatever its destination.
   // Call it between system calls. It gives the time by which to call it again, and does not throw.
   Time flush(Time now);
 
-  // For `resume`, `abort_all`, the table and the totals. Call `flush` after the first two, and before the
-  // others.
+  // For `abort_all`, the table and the totals. Call `flush` after the first, and before the others.
   tcp::Stack& stack() { return stack_; }
 
  private:
@@ -41,11 +45,14 @@ class Network final : tcp::Listener {
 
   Answer consider(const tcp::Ends& ends) override;
   tcp::User* accept(tcp::Connection& connection) override;
+  void lost(const tcp::Loss& loss) override { loss_ = loss; }
+  void gone(const tcp::Ends& ends) override { device_.ended(ends, std::exchange(loss_, {})); }
 
   Links::node_type make_link(tcp::Endpoint remote);
   void work(LinkList& starved);
 
-  const uint32_t address_;
+  uint32_t address_ = 0;
+  tcp::Loss loss_;
   Device& device_;
   tcp::Stack stack_;
   LinkList stirred_;
