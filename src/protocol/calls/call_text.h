@@ -8,6 +8,9 @@
 
 namespace keel {
 
+std::string_view take_until(std::string_view& text, char separator);  // It removes the separator too.
+std::string percent_decoded(std::string_view text);
+
 bool is_field_name(std::string_view name);
 bool is_field_value(std::string_view value);
 // Whether it is about one connection or the framing, and so is for whoever writes a message to choose.
@@ -19,12 +22,16 @@ bool is_keels_field(std::string_view name);
 Result<CallRequest> parse_call(std::string_view text);
 // The program's own key, or an empty text. `key_header` is the outlet's, if it has one.
 Result<std::string> key_in(const CallRequest& request, const std::string& key_header);
-void put_key(CallRequest& request, const std::string& key_header, const std::string& key);
+void set_field(CallRequest& request, const std::string& name, std::string value);  // In place of any others.
+// One spelling for all the targets that some server takes for the same path.
+std::string plainest_path(std::string_view target);
 // Of all but the fields, which call_print.h compares.
 uint64_t digest_of(const std::string& outlet, const CallRequest& request);
 // Likewise for the request that a client sends if it follows this response. 0 if that leaves the outlet.
 uint64_t digest_after_redirect(const std::string& outlet, CallRequest request, std::string_view response);
 std::optional<size_t> find_location(std::string_view response);  // Where that field's value begins.
+
+inline constexpr uint32_t kUnauthorized = 401;
 
 // One that asks for the same request at another place.
 inline bool is_redirect(uint32_t status) { return status == 307 || status == 308; }
@@ -43,7 +50,8 @@ enum class CallError : uint8_t {
   duplicate,
   key_reused,
   already_made,
-  // The call is in doubt, unless it only reads.
+  other_headers,
+  // The call is in doubt, if it is a payment.
   in_doubt,
   too_large,
 };

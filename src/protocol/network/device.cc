@@ -76,7 +76,9 @@ void Device::tick() {
   const Time now = hooks_.now();
   names_.tick(now);
   std::erase_if(tunnels_, [&](const auto& each) { return now - each.second.heard_at > kAttachmentLasts; });
-  if (now - announced_at_ >= kAnnounceEvery && !filter_.rules().empty()) announce();
+  const bool is_due = now - announced_at_ >= (tunnels_.empty() ? kAnnounceEvery : kAnnounceToTunnelsEvery);
+  // A primary that is cut off would otherwise keep the tunnels of its own host from going to its heir.
+  if (is_due && !filter_.rules().empty() && hooks_.is_leased()) announce();
 }
 
 void Device::announce() {
@@ -134,7 +136,7 @@ Selection* Device::room_for(const TunnelId& tunnel, const HostId* edge, size_t b
       uncut_, [&](const Parcel& each) { return each.exit.edge == edge && each.exit.tunnel == tunnel; });
   if (parcel == uncut_.end()) {
     if (tunnel && !tunnels_.contains(tunnel)) return nullptr;
-    parcel = uncut_.insert(parcel, {{tunnel, edge}});
+    parcel = uncut_.insert(parcel, Parcel{Exit{tunnel, edge}});
   }
   held_bytes_ += bytes;
   uncut_bytes_ += bytes;
