@@ -96,7 +96,7 @@ TEST(Packet, AnErrorAboutAnotherHostsPacketIsMalformed) {
 
 TEST(Packet, AnOptionWithAnImpossibleLengthIsMalformedAndAnUnknownOneIsPassedOver) {
   std::string packet = Packet(Segment{.mss = 1460, .sack_permitted = true}).bytes();
-  for (const char length : {0, 1, 9}) {
+  for (const char length : {'\0', '\1', '\11'}) {
     packet[41] = length;
     EXPECT_EQ(parse(packet, Verify::headers), Parsed(Unusable::malformed));
   }

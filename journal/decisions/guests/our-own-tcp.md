@@ -56,11 +56,11 @@ Against Linux 7.3 with Reno, through a TUN device, with a round trip of 2 ms and
 | 1% loss and 1% reordering | 6.0–6.4 | 6.8–7.8 | 6.5–6.7 |
 | 1% loss, no SACK | 3.0–3.3 | 4.8–7.3 | 4.3–4.6 |
 
-The clean rows favour Keel: Linux's bursts overflow the device's queue of 500 packets, and Keel's do not pass through it.
-Under random loss Keel sends a tenth to a third slower than Linux's Reno, for which the square-root law gives 8.8 at 1%.
-Linux with BBR did 96 at 1%. If lossy links matter, that is the gap to close, in `congestion.h`.
+The clean rows favour Keel. Linux repeated segments even there, probably because its bursts overflow the device's queue, through which Keel's do not pass.
+Under random loss Keel sends about a quarter slower than Linux's Reno, for which the square-root law gives 8.8 at 1%.
+Linux with BBR did 96 at 1%, in one run. If lossy links matter, that is the gap to close, in `congestion.h`.
 
-**Linux's receive window can be the limit.** With its own tuning it kept its window at 80 KB for most of a transfer, and Keel sent 33 MB/s in each of four runs.
+**Linux's receive window can be the limit.** With its own tuning it kept its window at 80 KB for most of a transfer, and Keel sent 33 to 34 MB/s in each of four runs.
 From itself Linux got 38 to 73. The table has `SO_RCVBUF` at 4 MiB. The likely cause is that a whole window arrives in one burst, which spoils Linux's estimate of the round trip.
 That is not confirmed. Commits release packets in bursts too, so look here first if an upload is slow.
 
@@ -70,7 +70,7 @@ The first 150 seeds of each scenario passed at once. These took thousands more, 
 
 | Fault | Found by | Fix |
 |---|---|---|
-| With no timestamps, Karn's rule kept a pause's back-off: a loss on a path of 40 µs then waited 6 s. The repeats outlasted the peer's 60 s of `TIME_WAIT`, and met a reset | Two seeds of 18,000 | Each answer with no sample keeps only one more doubling. `TIME_WAIT` has its four minutes, and a limit on its count |
+| With no timestamps, Karn's rule kept a pause's back-off: a loss on a path of 40 µs then waited 6 s. The repeats outlasted the peer's 60 s of `TIME_WAIT`, and met a reset | Two seeds of 14,400 | Each answer with no sample keeps only one more doubling. `TIME_WAIT` has its four minutes, and a limit on its count |
 | A zero window came on a segment beyond a hole. Every later update had a lower number, so RFC 9293's rule ignored it | Three seeds of about 15,000 with scarce memory | `SND.WL1` never passes `RCV.NXT` |
 | Both ends took their windows back, numbered their ACKs by the shrunken windows, and challenged each other until they timed out | Two seeds of 60,000 | The ACK in a recent old segment counts |
 | `std::ranges::copy` copied byte by byte under GCC 12, and was 70% of the profile | `perf` | `string_view::copy`: from 1.4 to 5.5 GB/s |
