@@ -1,6 +1,7 @@
 """The example that scripts/demo runs."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -18,6 +19,7 @@ def test_the_bank_has_each_payment_once_through_a_rollout_and_while_hosts_are_ki
     assert done.returncode == 0, done.stdout + done.stderr
     assert done.stdout.count("has taken over") == 3 and " 0 duplicated, 0 lost" in done.stdout
     assert "in place of release 1" in done.stdout and "Release 2 serves" in done.stdout
+    assert int(re.search(r"(\d+) OAuth tokens expired", done.stdout)[1]) > 1
 
 
 def test_the_count_notices_forged_records():

@@ -1,5 +1,6 @@
 """The example's bank, by which other tests judge Keel."""
 
+import base64
 import http.client
 import json
 import ssl
@@ -10,12 +11,16 @@ from harness import wait_for
 from harness.https_bank import HttpsBank
 
 
+def connect(bank):
+    return http.client.HTTPSConnection(bank.address, bank.port,
+                                       context=ssl.create_default_context(cafile=bank.ca))
+
+
 def send(bank, reference, key, amount=5, token=None):
-    connection = http.client.HTTPSConnection(bank.address, bank.port,
-                                             context=ssl.create_default_context(cafile=bank.ca))
+    connection = connect(bank)
     payment = {"reference": reference, "to": "bob", "amount": amount}
     connection.request("POST", "/v1/payments", json.dumps(payment),
-                       {"Authorization": f"Bearer {token or bank.token}", "Idempotency-Key": key})
+                       {"Authorization": f"Bearer {token or bank.secret}", "Idempotency-Key": key})
     return closing(connection)
 
 
@@ -45,6 +50,24 @@ def test_a_key_pays_once_through_races_and_a_crash(tmp_path):
         assert pay(bank, "unanswered", "k4")[0] == 201
         assert bank.paid() == {"raced": 1, "unanswered": 1}
         assert [key for key, _ in bank.arrivals()] == ["k1"] * 13 + ["k2", "k3"] + ["k4"] * 3
+
+
+def test_with_oauth_only_a_token_pays_and_only_until_it_expires(tmp_path):
+    def ask_for_token(secret, form="grant_type=client_credentials&scope=payments"):
+        credentials = base64.b64encode(f"clearing-house:{secret}".encode()).decode()
+        with closing(connect(bank)) as connection:
+            connection.request("POST", "/oauth/token", form, {"Authorization": f"Basic {credentials}"})
+            return json.load(connection.getresponse())
+
+    with HttpsBank.start(tmp_path / "bank", token_s=3600) as bank:
+        assert ask_for_token("wrong") == {"error": "invalid_client"}
+        assert ask_for_token(bank.secret, "grant_type=password") == {"error": "unsupported_grant_type"}
+        assert ask_for_token(bank.secret, "grant_type=client_credentials") == {"error": "invalid_scope"}
+        token = ask_for_token(bank.secret)["access_token"]
+        assert [pay(bank, "first", "k1", token=one)[0] for one in (bank.secret, token)] == [401, 201]
+        bank.sql("update tokens set expires = expires - interval '3600 s'")
+        assert (pay(bank, "late", "k2", token=token)[0], bank.expired_tokens()) == (401, 1)
+        assert bank.paid() == {"first": 1}
 
 
 def test_without_keys_each_arrival_pays(tmp_path):

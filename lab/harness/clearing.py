@@ -24,6 +24,7 @@ from harness.program import in_scratch_folder, say
 
 VM = "payments"
 BANK_DELAY_MS = 100  # After it has paid, so that every fault finds payments that are made and not answered.
+TOKEN_S = 3  # So that many expire during the run.
 CLIENT_TIMEOUT_S = 5
 CLIENT_RETRIES = 12
 PAYMENTS_BETWEEN_FAULTS = 200
@@ -141,6 +142,7 @@ def count(bank: HttpsBank, balancer: Balancer, books: Books) -> bool:
     paid = [dict(zip(("id", "reference", "to", "amount"), row))
             for row in bank.sql("select id, reference, payee, amount from payments")]
     references = {row["reference"] for row in paid}
+    say(f"{bank.expired_tokens()} OAuth tokens expired meanwhile, each after {bank.token_s} s")
     say(f"The bank got {len(bank.arrivals()) - len(paid)} calls again, each under its first key")
     say(f"From the bank's own table: {len(books.orders)} ordered, {len(paid)} paid, "
         f"{len(paid) - len(references)} duplicated, {len(books.orders.keys() - references)} lost")
@@ -151,9 +153,10 @@ def count(bank: HttpsBank, balancer: Balancer, books: Books) -> bool:
 
 
 def show(folder: Path) -> bool:
-    with (Cluster.start(folder / "cluster") as cluster, HttpsBank.start(folder / "bank") as bank,
+    with (Cluster.start(folder / "cluster") as cluster,
+          HttpsBank.start(folder / "bank", token_s=TOKEN_S) as bank,
           haproxy(cluster, folder / "haproxy") as balancer):
-        say(f"Started {len(cluster.hosts)} hosts, HAProxy, and an HTTPS bank on PostgreSQL")
+        say(f"Started {len(cluster.hosts)} hosts, HAProxy, and an HTTPS bank with OAuth on PostgreSQL")
         bank.set(delay_ms=BANK_DELAY_MS)
         cluster.add_settings(bank.outlet("clearbank"))
         deploy(cluster, folder, release=1)

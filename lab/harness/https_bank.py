@@ -14,7 +14,7 @@ from typing import Any
 import psycopg2  # type: ignore[import]
 
 from harness import network
-from harness.cluster import wait_for
+from harness.cluster import flags, wait_for
 
 EXAMPLE = Path(__file__).parents[2] / "examples/clearing"
 NOBODY = 65534
@@ -60,23 +60,25 @@ def postgres(log: Path) -> Iterator[str]:
 class HttpsBank:
     @classmethod
     @contextmanager
-    def start(cls, folder: Path, keys: bool = True, address: str = "127.0.0.1") -> Iterator["HttpsBank"]:
+    def start(cls, folder: Path, keys: bool = True, address: str = "127.0.0.1",
+              token_s: int | None = None) -> Iterator["HttpsBank"]:
+        """With `token_s` it demands OAuth tokens, which last so long. Without, its secret is the token."""
         folder.mkdir()
         with postgres(folder / "postgres.log") as database:
-            bank = cls(folder, database, keys, address)
+            bank = cls(folder, database, keys, address, token_s)
             bank.serve()
             try:
                 yield bank
             finally:
                 bank.kill()
 
-    def __init__(self, folder: Path, database: str, keys: bool, address: str) -> None:
+    def __init__(self, folder: Path, database: str, keys: bool, address: str, token_s: int | None) -> None:
         self.folder, self.database, self.keys, self.address = folder, database, keys, address
-        self.port = 0
-        self.token = secrets.token_hex()
+        self.port, self.token_s = 0, token_s
+        self.secret = secrets.token_hex()
         self.ca = folder / "certificate.pem"
-        (folder / "token").write_text(self.token)
-        (folder / "authorization").write_text(f"Bearer {self.token}\n")
+        (folder / "secret").write_text(self.secret)
+        (folder / "authorization").write_text(f"Bearer {self.secret}\n")
         make_certificate(f"IP:{address}", self.ca, folder / "key.pem")
 
     def serve(self) -> None:
@@ -84,7 +86,8 @@ class HttpsBank:
         self.process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", sys.executable, EXAMPLE / "bank.py", "--address", self.address,
              "--port", str(self.port), "--database", self.database, "--certificate", self.ca,
-             "--key", "key.pem", "--token-file", "token", *([] if self.keys else ["--no-keys"])],
+             "--key", "key.pem", "--secret-file", "secret",
+             *flags({"no_keys": not self.keys, "token_seconds": self.token_s})],
             cwd=self.folder, stdout=subprocess.PIPE, start_new_session=True)
         assert self.process.stdout
         with self.process.stdout as output:
@@ -101,8 +104,12 @@ class HttpsBank:
     def outlet(self, name: str) -> str:
         """The table for a keeld.toml."""
         keys = 'idempotency_header = "Idempotency-Key"\nkey_lifetime_s = 86400\n' if self.keys else ""
+        fixed = f'headers = {{ Authorization = {{ file = "{self.folder}/authorization" }} }}\n'
+        oauth = (f'oauth = {{ token_url = "https://{self.address}:{self.port}/oauth/token", '
+                 f'client_id = "clearing-house", secret_file = "{self.folder}/secret", '
+                 'scope = "payments" }\n')
         return (f'\n[outlets.{name}]\nkind = "http"\nurl = "{self.url}"\nca = "{self.ca}"\n{keys}'
-                f'headers = {{ Authorization = {{ file = "{self.folder}/authorization" }} }}\n')
+                f'{oauth if self.token_s else fixed}')
 
     def sql(self, statement: str, *values: object) -> list[Any]:
         with closing(psycopg2.connect(self.database)) as connection, connection, connection.cursor() as rows:
@@ -116,6 +123,9 @@ class HttpsBank:
     def paid(self) -> dict[str, int]:
         """How often each reference was paid."""
         return dict(self.sql("select reference, count(*) from payments group by reference"))
+
+    def expired_tokens(self) -> int:
+        return int(self.sql("select count(*) from tokens where expires <= now()")[0][0])
 
     def arrivals(self) -> list[tuple[str | None, bytes]]:
         """The key and the body of every POST, in order."""
