@@ -86,8 +86,9 @@ struct Control {
   std::atomic<uint64_t>
       terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.
-  std::atomic<int64_t> clock_ns, clock_wall_ns;  // MachineStart::clock. Before the first lease.
-  std::atomic<uint32_t> lists_wanted;            // Rises with each Machine::list_owed.
+  std::atomic<int64_t> clock_ns, clock_wall_ns;        // MachineStart::clock. Before the first lease.
+  std::atomic<int64_t> alive_from_ns, alive_until_ns;  // MachineStart::alive, likewise.
+  std::atomic<uint32_t> lists_wanted;                  // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;
   std::atomic<int64_t> lapsed_ns;  // The end of the last lease that ran out before it was renewed.
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes, output_epochs,
