@@ -22,6 +22,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Formats that can change](decisions/foundations/formats.md)
 - [Rolling upgrades start from 0.4.0](decisions/foundations/rolling-upgrades-start-from-0.4.0.md)
 - [The lab apart from the product, and reasons in errors](decisions/foundations/the-lab-apart.md)
+- [Two known issues that no design can fix](decisions/foundations/two-conditions.md)
 
 ### Replication and moves
 
@@ -100,6 +101,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Sockets, replies and swaps that keep a program's meaning](decisions/guests/program-meaning.md)
 - [A service's concurrency is a number](decisions/guests/concurrency-is-a-number.md)
 - [Waiting work stays in the inbox](decisions/guests/waiting-work.md)
+- [A TCP of our own](decisions/guests/our-own-tcp.md)
+- [Packets on the hosts, and tunnels](decisions/guests/packets-on-the-hosts.md)
 
 ### Requests in, swaps and calls out
 
@@ -131,6 +134,9 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Roots of 4 GiB, unpacked once](decisions/releases/large-roots.md)
 - [Growing a disk that has a root](decisions/releases/growing-a-root.md)
 - [Copying files into a running VM, and out](decisions/releases/copying-files.md)
+- [Going back asks about the guest's files](decisions/releases/going-back-asks.md)
+- [A program without a port is a job](decisions/releases/jobs-by-default.md)
+- [A program that has paid is ended only by its declaration](decisions/releases/safe-to-end.md)
 
 ### Operations
 
@@ -144,6 +150,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Metrics for each VM](decisions/operations/metrics-for-each-vm.md)
 - [Status of 200 hosts in under a second](decisions/operations/fleet-status.md)
 - [Revoking a certificate](decisions/operations/revocation.md)
+- [A folder of backups is marked, and the hosts can prove that it is theirs](decisions/operations/a-store-is-marked.md)
 
 ## Measurements
 
@@ -185,3 +192,5 @@ one replaced. The [manual](../README.md) describes today's product.
 - [stale-write accused a replica that did not vote](testing/stale-write-false-alarm.md)
 - [Six seeds with sites](testing/six-seeds-with-sites.md)
 - [A seed depended on the heap](testing/a-seed-depended-on-the-heap.md)
+- [Tests that were replaced in 0.7.0](testing/tests-replaced-in-0.7.0.md)
+- [The simulated operator left a VM stopped](testing/the-simulated-operator-left-a-vm-stopped.md)

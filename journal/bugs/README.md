@@ -47,6 +47,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Clients, requests and replies
 
+- [A paid request was said not to have run](clients/a-paid-request-was-said-not-to-have-run.md)
+- [A retired name ran again for another holder](clients/a-retired-name-ran-again-for-another-holder.md)
+- [A short stall collapsed a VM with keyed clients](clients/a-short-stall-collapsed-a-vm-with-keyed-clients.md)
+- [A trace said "not run" without proof](clients/a-trace-said-not-run-without-proof.md)
 - [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
 - [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
 - [A 429 after paying freed the key](clients/a-429-after-paying-freed-the-key.md)
@@ -101,6 +105,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 ## Failover and repair
 
 - [A crash and a reboot together must pause the VM](failover/a-crash-and-a-reboot-together-must-pause.md)
+- [A dead backup beside a slow one got no stand-in](failover/a-dead-backup-beside-a-slow-one-got-no-stand-in.md)
 - [A distant backup delayed a failover, or prevented it and all repair](failover/a-very-distant-backup-prevents-a-failover.md)
 - [A distant backup, or a slow former primary, held the guest back](failover/distant-or-slow-backup-held-its-guest-back.md)
 - [A distant controller prevented all repair](failover/a-distant-controller-prevented-all-repair.md)
@@ -244,6 +249,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## The guest's kernel and services
 
+- [A timer fired before its time of day](guests/a-timer-fired-before-its-time-of-day.md)
+- [Freeing pages after a fork ended the VM](guests/freeing-pages-after-a-fork-ended-the-vm.md)
+- [Loans had no bound](guests/loans-had-no-bound.md)
+- [The monotonic clock counted a crash](guests/the-monotonic-clock-counted-a-crash.md)
 - [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
 - [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
 - [A batch of requests waited for minutes](guests/a-batch-waited-for-minutes.md)
@@ -321,6 +330,9 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Restarts, jobs and rollouts
 
+- [A listing forgot a paid batch](releases/a-listing-forgot-a-paid-batch.md)
+- [An old disk lost its modes and kept its links](releases/an-old-disk-lost-its-modes-and-kept-its-links.md)
+- [An old restart of a worker was made again](releases/an-old-restart-of-a-worker-was-made-again.md)
 - [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
 - [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
 - [`vm start` exited with 0 although the new program had failed](releases/start-hid-a-failed-restart.md)
@@ -478,6 +490,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A late revocation covered the new certificate](security/a-late-revocation-covered-the-new-certificate.md)
 - [A member's revoked key worked at the peer ports](security/a-members-revoked-key-worked-at-the-peer-ports.md)
 - [A proxy's headers were misjudged](security/a-proxys-headers-were-misjudged.md)
+- [A repair's copy outvoted the sound audit file](security/a-repair-outvoted-the-sound-audit-file.md)
 - [A revocation trusted a silent older host](security/a-revocation-trusted-a-silent-older-host.md)
 - [A revoked host's key worked at etcd and the bank](security/revoked-keys-at-etcd-and-the-bank.md)
 - [A revoked payment was made as a cut healed](security/a-revoked-payment-was-made-as-a-cut-healed.md)
@@ -526,6 +539,8 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Calls to HTTPS services and other VMs
 
+- [A crash silenced a payer without keys for 5 s](calls/a-crash-silenced-a-payer-without-keys.md)
+- [A fatal TLS alert passed a cut response as whole](calls/a-fatal-alert-ended-a-body.md)
 - [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
 - [A 201 was forgotten if its response stalled](calls/a-stalled-201-was-forgotten.md)
 - [A 302 that was cut short allows not-sent](calls/a-cut-302-allows-not-sent.md)
@@ -562,6 +577,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Backups
 
+- [A VM came back after its renamed copy had been deleted](backups/a-renamed-copy-did-not-end-its-original.md)
 - [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
 - [`prune --deleted` kept the original of a lost cluster for ever](backups/prune-kept-the-original-of-a-lost-cluster.md)
 - [`prune` dropped a VM that had come back](backups/prune-dropped-a-vm-that-came-back.md)
