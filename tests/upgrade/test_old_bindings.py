@@ -3,7 +3,7 @@
 from harness import BUILD
 from test_gateway import ask, program, refusal  # noqa: F401
 from test_gateway_credentials import token
-from upgrade.servers import H1, H4, HOSTS, Site, erase_data, released_build, write_folders
+from upgrade.servers import H1, H2, H4, HOSTS, Site, erase_data, released_build, write_folders
 from upgrade.test_rolling import PLACES, Operator
 
 
@@ -33,6 +33,10 @@ def test_gateways_of_both_releases_know_each_others_repeats(program, tmp_path): 
             site.stop(host)
             site.installed[host] = BUILD
             Operator(site).start(host)
+            if host == H4:  # Its copies must stop at the end of an older host's shorter state image.
+                site.keel("vm", "create", "new", "--program", program, "--http", 8080, "--hosts",
+                          f"{H4},{H1},{H2}")
+                assert c.wait_until_protected("new")["primary"] == H4
             tries = [("kept", H4), (f"new-{host}", H4), (f"new-{host}", H1), (f"old-{host}", H1),
                      (f"old-{host}", H4)]
             assert [send(key, via, at).json()["run"] for at, (key, via) in enumerate(tries)] == [1] * 5
