@@ -12,4 +12,4 @@ Its view covers its own small holes where another process has pages. Mappings th
 
 **Cost.** The neighbours of a freed page may be copied.
 
-**Tests.** `ProcessMemory.NorDoesFreeingEveryOtherPage` and `ProcessMemory.AMappingTooManyIsRefusedAfterAFork`.
+**Tests.** `ProcessMemory.NorDoesFreeingEveryOtherPage` and the two after it.

@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <random>
+#include <span>
 #include <thread>
+#include <vector>
 
 #include "native_processes.h"
 
@@ -153,7 +156,65 @@ void combed_after_fork(uint64_t way) {
   check_own();
 }
 
+// Two processes take turns at changing short runs of one table at random, until it has many regions. Each
+// keeps a note of what its own pages should show.
+void shredded_after_fork(uint64_t seed) {
+  constexpr size_t kPage = 4096;
+  constexpr size_t kPages = 4500;
+  struct Page {
+    char byte = 'b';
+    int access = PROT_READ | PROT_WRITE;  // -1 while it is unmapped.
+  };
+  std::vector<Page> notes(kPages);
+  char* table = map(kPages * kPage);
+  for (size_t page = 0; page < kPages; ++page) table[page * kPage] = 'b';
+  const auto change_some = [&](std::mt19937& random) {
+    const size_t count = 1 + random() % 3;
+    const size_t first = random() % (kPages - count);
+    const std::span run = std::span(notes).subspan(first, count);
+    const bool is_whole = std::ranges::none_of(run, [](const Page& page) { return page.access < 0; });
+    const int access = std::array{PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE}[random() % 3];
+    char* at = table + first * kPage;
+    const size_t kind = random() % 6;
+    if (kind == 0 && munmap(at, count * kPage) == 0) std::ranges::fill(run, Page{0, -1});
+    if (kind == 1 && mmap(at, count * kPage, access, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == at)
+      std::ranges::fill(run, Page{0, access});
+    if (kind == 2 && is_whole && mprotect(at, count * kPage, access) == 0)
+      std::ranges::for_each(run, [access](Page& page) { page.access = access; });
+    if (kind == 3 && is_whole && madvise(at, count * kPage, MADV_DONTNEED) == 0)
+      std::ranges::for_each(run, [](Page& page) { page.byte = 0; });
+    if (kind >= 4 && run[0].access > 0 && *at != run[0].byte) std::puts("a byte is wrong");
+    if (kind >= 4 && run[0].access > PROT_READ) *at = run[0].byte = static_cast<char>(random());
+  };
+  const auto check_all = [&] {
+    for (size_t page = 0; page < kPages; ++page) {
+      if (notes[page].access == PROT_NONE && mprotect(table + page * kPage, kPage, PROT_READ) != 0) continue;
+      if (notes[page].access >= 0 && table[page * kPage] != notes[page].byte) std::puts("a byte is wrong");
+    }
+  };
+  const auto take_turns = [&](uint64_t own_seed, const Gate& own, const Gate& others) {
+    std::mt19937 random(own_seed);
+    for (int turn = 0; turn < 8; ++turn) {
+      own.pass();
+      for (int step = 0; step < 1000; ++step) change_some(random);
+      others.open();
+    }
+  };
+  const Gate parents_turn;
+  const Gate childs_turn;
+  const pid_t child = start_child([&] {
+    take_turns(2 * seed, childs_turn, parents_turn);
+    check_all();
+  });
+  parents_turn.open();
+  take_turns(2 * seed + 1, parents_turn, childs_turn);
+  if (status_of(child) != 0) std::puts("the child has failed");
+  check_all();
+}
+
 const Scenarios kScenarios{
+    {"shredded-after-fork", shredded_after_fork},
+
     {"combed-after-fork", combed_after_fork},     {"refused-heap", refused_heap},
     {"grown-before-kernel", grown_before_kernel}, {"grown-table", grown_table},
     {"read-after-fork", read_after_fork},         {"scattered-after-fork", scattered_after_fork}};

@@ -32,6 +32,11 @@ TEST_P(ProcessMemory, NorDoesFreeingEveryOtherPage) {
     EXPECT_EQ(run_in_vm("combed-after-fork", way).console, "done\n") << way;
 }
 
+TEST_P(ProcessMemory, EachKeepsItsOwnBytesAmongManyRegions) {
+  for (const int seed : {1, 2})
+    EXPECT_EQ(run_in_vm("shredded-after-fork", seed, 64 * MiB).console, "done\n") << seed;
+}
+
 TEST_P(ProcessMemory, AMappingTooManyIsRefusedAfterAFork) {
   for (const int way : {3, 6})
     EXPECT_EQ(run_in_vm("combed-after-fork", way).console, "refused\ndone\n") << way;
