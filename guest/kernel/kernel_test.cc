@@ -32,6 +32,7 @@ TEST_P(Kernel, NoWaitForATimeOfDayEndsEarlyWhenTheWallClockGoesBack) {
     // Against the monotonic clock, the next host's date is then behind the last one's.
     StatePage page;
     std::memcpy(page.bytes(), vm->memory.read(0).data(), kPageSize);
+    EXPECT_EQ(page.state.kernel.heap_start == 0, std::string_view(way) == "0");
     page.state.monotonic_ns += Duration(1500ms).count();
     vm->memory.apply({{.sum = page_sum(page.bytes())}, {page.bytes(), kPageSize}});
     vm->resume();

@@ -88,7 +88,7 @@ void time_of_day(uint64_t way) {
   clock_gettime(CLOCK_REALTIME, &due.it_value);
   due.it_value.tv_sec += 2;
   if (way > 0) new_pipe();
-  const auto announce = [] { dprintf(STDOUT_FILENO, "waiting\n"); };
+  const auto announce = [] { std::puts("waiting"); };
   if (way <= 1) {
     announce();
     clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &due.it_value, nullptr);
