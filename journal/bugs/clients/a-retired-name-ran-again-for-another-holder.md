@@ -17,6 +17,8 @@ aim a name at another's. `keel vm forget` overwrites the entry.
 
 The figures are worked out from 24 bytes in the log and as many in the index, not measured. A VM whose table is full refuses new names.
 
-**What is left.** Nothing says whose a name was that was retired below level 9.
+**What is left.** A name that was retired below level 9 can still run again for another holder, and no fix exists. Those releases kept only the highest number of each holder's retired names.
+So the VM's state is the same whether that name was retired or has never been used, and the repeat has the same bytes as another holder's first request. To refuse the one is to refuse the other:
+every other holder's new name, at any number up to that floor. So it is a condition of the promises.
 
 **Tests.** `ShortLivedNames.StayTheirOwnersOnceRetired` and the two after it.
