@@ -1,0 +1,21 @@
+# The second reading of 0.7.0's tests
+
+A developer (a model) who wrote none of them read every change to an existing test between 0.6.0 and 18b38491, against [the table of replaced tests](tests-replaced-in-0.7.0.md)
+and those in the decisions on [ending a program](../decisions/releases/safe-to-end.md), [jobs](../decisions/releases/jobs-by-default.md) and [going back](../decisions/releases/going-back-asks.md).
+It ran no test. It left out its own changes, to the tests of the gateway, traces, clocks and rings, and the harness of the clearing example.
+
+No load, seed or promised time had been loosened, and no deleted test lacked a successor. The independent check of transfers had become stricter. It read the guests of that check, the clerks,
+the cashier, the sweeper and the ponderer, and found their declarations true, except where a test says that one is false on purpose. It took the other guests' on trust.
+
+It sent these to their authors:
+
+| Test | How it was weaker |
+|---|---|
+| Two mutations of calls | They no longer applied |
+| The independent check of transfers | It ignores a restart's exit code, so refusing every plain restart would have passed |
+| The simulator's random restarts | Each overrides the rule or reconciles, so none meets a refusal or a payer's clean end. No mutation breaks the new rule |
+| `test_a_stopped_job_whose_rollout_is_taken_back_runs_once` | Its rollout was refused in the plan, so nothing was taken back |
+| test_hasty_service.py | A forced restart lists every swap, so 8 of its 14 ways to wait no longer told a read outcome from an unread one |
+| `test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved` | Any undeclared payer is kept, whatever it is doing |
+| `Written.AKnownNumberPassesAFullOutletAndANewOneBehindItDoesNot` | It no longer read the known number's outcome |
+| `test_going_back_does_not_kill_the_job_that_the_rollout_started` | Its job no longer paid |
