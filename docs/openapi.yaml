@@ -296,7 +296,7 @@ paths:
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
         - {name: once, in: query, description: "Run no job that the VM has run. The current or the withdrawn one is only loaded, and any other gets 409", schema: {type: boolean, default: false}}
-        - {name: kill, in: query, description: End an unfinished job or a stopped program that cannot end by itself, schema: {type: boolean, default: false}}
+        - {name: kill, in: query, description: "End an unfinished job, a program that may be in the middle of a transfer, or a stopped one that cannot end by itself", schema: {type: boolean, default: false}}
         - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
         - {name: rollout, in: query, description: The revision of the rollout that sends it, schema: {type: integer, minimum: 0}}
         - {name: spare_requests, in: query, description: Answer 429 instead of abandoning a request, schema: {type: boolean, default: false}}
@@ -312,9 +312,9 @@ paths:
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - $ref: "#/components/parameters/start_within_ms"
-        - {name: grace_ms, in: query, description: From SIGTERM until the old program is killed, schema: {type: integer, minimum: 0, maximum: 3600000, default: 30000}}
+        - {name: grace_ms, in: query, description: From SIGTERM until the old program is killed if that is safe, schema: {type: integer, minimum: 0, maximum: 3600000, default: 30000}}
         - {name: back, in: query, description: A kept release to start in place of the body, schema: {type: integer}}
-        - {name: finish_within_ms, in: query, description: Without it the answer is 429 while the old program waits for a swap's outcome, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
+        - {name: finish_within_ms, in: query, description: With it the old program is ended even if it may be in the middle of a transfer, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
         - {name: whole_root, in: query, description: Remove the old release's files that the root lacks, schema: {type: boolean, default: false}}
         - {name: root, in: query, description: The id of the root of which the body holds the differences, schema: {type: string}}
         - {name: request, in: query, description: Tells a repeat from a second restart, schema: {type: string}}

@@ -110,11 +110,8 @@ def test_one_that_finishes_at_sigterm_is_waited_for_beyond_its_grace_and_through
 def test_one_that_never_finishes_is_killed_only_by_an_override(c, root):
     till = amid(c, root, "/later?1h", *WAITS, *ON_EXIT)
     assert till.refusal("--grace", 0) == "swaps_owed"
-    with ThreadPoolExecutor() as pool:
-        first = pool.submit(till.restart, *NOW, "--grace", 1)
-        till.wait(lambda vm: "`--finish-within` kills it" in vm["reason"])
-        assert till.refusal("--finish-within", 1, "--grace", 1) == "held"
-        assert first.result().returncode == REFUSED
+    assert "`--finish-within` kills it" in till.restart(*NOW, "--grace", 1, "--timeout", 10).stderr
+    assert till.refusal("--finish-within", 1, "--grace", 1) == "held"
     check_held_for_the_debit(c, till)
 
 

@@ -260,6 +260,11 @@ Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Option
   options.back = options.back || options.release;
   const Result<Json> recorded =
       options.back ? go_back(api, *vm, options, manner) : go_forward(api, *vm, command, options, manner);
+  if (!recorded && recorded.error().code == Errc::unknown) {
+    if (const Result<Json> now = api.get_vm(options.spec.name);
+        now && now->value("restarting", Json()) == "stopping")
+      return fail(Errc::unknown, "the restart of {} goes on: {}", options.spec.name, word(now->at("reason")));
+  }
   // The message may quote the new program's console.
   if (!recorded) return reword(recorded.error(), "{}", printable(recorded.error().message));
   if (options.back && has_root(*vm)) {
@@ -488,12 +493,15 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       ->allow_extra_args(false);
   add_wait_option(restarting, "--finish-within", options->finish_within,
                   "How long the old program has for its open requests. With this option, it is then stopped "
-                  "even if it is owed swaps' outcomes",
+                  "even if it may be in the middle of a transfer",
                   kDefaultFinishWithin);
   add_wait_option(restarting, "--grace", options->grace,
-                  "How long the old program has after SIGTERM, before it is killed", kDefaultGrace);
-  restarting.add_flag("--kill", options->kill,
-                      "Even if it is an unfinished job, or is stopped and cannot end by itself");
+                  "How long the old program has after SIGTERM, before it is killed if that is safe",
+                  kDefaultGrace);
+  restarting.add_flag(
+      "--kill", options->kill,
+      "Even if it is an unfinished job, may be in the middle of a transfer, or is stopped and "
+      "cannot end by itself");
   restarting.get_option("--timeout")->default_str(fmt::to_string(kRestartTimeoutS));
   CLI::Option* back =
       restarting.add_flag("--back", options->back, "Starts the previous release, exactly as it was");

@@ -77,6 +77,39 @@ TEST_P(Ending, APaymentOutsideAnyRequestIsRemembered) {
   EXPECT_TRUE(!refused && refused.error().is(reason::kStray));
 }
 
+// The second restart has no record of its own until it has stored its program.
+TEST_P(Ending, AJobThatExitsAtTheSigtermOfARestartThatGaveWayHasNotFinished) {
+  const auto job = [this](Prelude prelude) {
+    RestartRequest request = operate.restart_request("vm", prelude);
+    request.with.program.environment = {fmt::format("{}={}", declared::kKindVariable, declared::kJob)};
+    request.with.up_after = {};
+    request.kills = true;
+    return request;
+  };
+  const auto send = [this](const RestartRequest& request) {
+    operate.send_restart("vm", request, [](const Result<>&) {});
+  };
+  declare(declared::kBetweenRequests);
+  send(job({.stop_steps = 250}));
+  wait(1s);
+  ASSERT_TRUE(answered(settle(), kPromised));
+  send(job({}));
+  ASSERT_TRUE(within(kPromised, [&] { return status().restarting == "stopping"; }));
+  operate.set_running("vm", false);
+  wait(1s);
+  RestartRequest second = job({});
+  second.with.executable = Bytes(std::string(8 * MiB, 'x'));
+  send(second);
+  ASSERT_TRUE(within(kPromised, [&] { return status().restarting == "storing"; }));
+  wait(GetParam() * 1ms);
+  A.lose_power();
+  operate.set_running("vm", true);
+  ASSERT_TRUE(within(10s, [&] { return status().state == VmState::exited; }));
+  wait(1s);
+  EXPECT_EQ(status().exit, GuestExit{});
+  EXPECT_EQ(status().owed_swaps, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(AtAnyMoment, Ending, testing::Range(0, 12));
 
 }  // namespace

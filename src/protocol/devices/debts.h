@@ -56,6 +56,7 @@ struct DebtAccount {
   bool made_calls = false;  // The present program has paid at an HTTP outlet, likewise.
   std::vector<uint64_t> exempt;   // Serials that its kernel lists as open, of calls that are no payments.
   std::vector<uint64_t> seen_to;  // The latest of its ids that were acknowledged one by one.
+  bool had_sigterm = false;       // From any restart, even one that has since given way to another.
 
   bool operator==(const DebtAccount&) const = default;
 };
@@ -80,6 +81,8 @@ class Debts {
   bool holds_program() const;
   bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
   void note_running();
+  void note_sigterm();
+  bool had_sigterm() const { return account_.had_sigterm; }
 
   // `owing` has its list, if the kernel keeps one. `untaken` may have outcomes that it lacks.
   DebtReport report(const Owing& owing, const std::deque<GuestInput>& untaken) const;

@@ -22,7 +22,9 @@ EndFacts Primary::end_facts() const {
           .safe_to_end = declared::safe_to_end(environment),
           .is_job = declared::counts_as_job(environment),
           .exited_with_0 = state.exit == GuestExit{},
-          .had_sigterm = in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging),
+          // A holder of 0.6.0 records only the phase.
+          .had_sigterm =
+              debts_.had_sigterm() || in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging),
           .has_unread = !serves_http() && debts_.has_open_swaps(),
           .amid_request = is_amid_request(),
           .is_stray = debts_.stray().is_set()};

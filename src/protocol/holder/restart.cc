@@ -130,6 +130,7 @@ void Restart::enter(RestartPhase phase, Bytes changes) {
   since_ = heard_outlet_ = now();
   wait_ = Wait::nothing;
   become(first_state());
+  if (phase == stopping && !devices().exit) primary_.debts_.note_sigterm();
   if (phase >= finishing) record_progress();
   if (primary_.journal_.changed()) primary_.cut(std::move(changes));
 }
