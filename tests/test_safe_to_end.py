@@ -168,6 +168,28 @@ def test_a_request_that_got_no_response_matters_only_if_it_was_open_at_a_payment
         succeeds(till.restart())
 
 
+def test_the_handler_of_a_response_that_is_too_large_runs_on(c, root):
+    till = Cashier(c).create(root, *BETWEEN)
+    assert "too-large" in keel(c, "vm", "send", "till", "", "--path", "/large").stdout
+    assert till.refusal() == "stray"
+
+
+def test_a_response_that_only_the_exit_ends_is_no_answer(c, root):
+    till = Cashier(c).create(root, *BETWEEN, "--restart", "always")
+    assert keel(c, "vm", "send", "till", "", "--path", "/progress").returncode != 0
+    check_held_for_the_debit(c, till)
+
+
+def test_an_acknowledgement_does_not_cover_the_rest_of_an_open_request(c, root):
+    till = Cashier(c).create(root, *BETWEEN)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(keel, c, "vm", "send", "till", "", "--path", "/now?1h")
+        till.await_console("debited")
+        acknowledge(c, "till")
+        assert till.refusal() == "swaps_owed"
+        assert till.refusal("--finish-within", 0) == "held"
+
+
 def test_a_successor_that_reconciles_is_shown_what_was_read(c, root):
     till = amid(c, root, "/later?1h", "--reconciles")
     succeeds(till.restart(*NOW))

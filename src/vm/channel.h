@@ -100,10 +100,9 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next five are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next four are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
-  std::atomic<uint32_t> took_no_term;
   std::atomic<uint32_t> sees_to_end;
   OwingWords<std::atomic<uint64_t>> owing;
   // How long the guest has slept of its own will. During such a sleep, less the host's time.

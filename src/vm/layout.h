@@ -228,7 +228,7 @@ struct GuestState {
   uint64_t not_serving = 0;     // The program has a port, and has yet to listen there.
   uint64_t kernel_version = 0;
   uint64_t robust_list = 0;     // The first thread's, from before the kernel was loaded.
-  uint64_t took_term = 0;       // See KernelCall::takes_term.
+  uint64_t took_term = 0;       // See KernelCall::takes_term. Only a host of 0.6.0 or before reads it.
   uint64_t held_outlets = 0;    // A bit for each at which the kernel has been refused a swap, by a hold.
   uint64_t expects_caller = 0;  // See KernelCall::expects_caller.
   uint64_t killed = 0;          // The kernel has been given a SIGKILL.

@@ -125,7 +125,6 @@ std::optional<Vitals> RunnerLink::vitals() const {
   if (control_.resumed == 0) return std::nullopt;
   return Vitals{.free_bytes = uint64_t{control_.free_pages} * kPageSize,
                 .old_kernel = control_.old_kernel != 0,
-                .took_no_term = control_.took_no_term != 0,
                 .sees_to_end = control_.sees_to_end != 0,
                 .owing = control_.owing.owing()};
 }

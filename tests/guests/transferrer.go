@@ -100,6 +100,18 @@ func main() {
 	http.Handle("/later", withPause(inBackground))
 	http.Handle("/timeout", http.TimeoutHandler(withPause(transfer), time.Second, ""))
 	http.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { debit(); panic(http.ErrAbortHandler) })
+	http.HandleFunc("/large", func(w http.ResponseWriter, _ *http.Request) {
+		debit()
+		w.Write(make([]byte, 2<<20))
+		time.Sleep(time.Hour)
+	})
+	// Only the end of its connection would end this response.
+	http.HandleFunc("/progress", func(w http.ResponseWriter, _ *http.Request) {
+		connection, _, _ := w.(http.Hijacker).Hijack()
+		debit()
+		fmt.Fprint(connection, "HTTP/1.0 200 OK\r\n\r\ndebited\n")
+		os.Exit(0)
+	})
 	http.HandleFunc("/refuse", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	http.HandleFunc("/recycle", func(http.ResponseWriter, *http.Request) {
 		time.AfterFunc(200*time.Millisecond, func() {

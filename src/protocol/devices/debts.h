@@ -81,6 +81,7 @@ class Debts {
   bool holds_program() const;
   bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
   void note_running();
+  void note_payment() { covers_all_.reset(); }
   void note_sigterm();
   bool had_sigterm() const { return account_.had_sigterm; }
 
@@ -104,8 +105,11 @@ class Debts {
   void set_exempt(uint64_t serial, bool is_exempt);
   // Whether the call is on the list, or may yet join it. `consumed` is of the latest request for it.
   bool is_listed(uint64_t id, bool consumed) const;
-  // No id may be above the `through` of the report for `owing`.
-  void acknowledge(const Acknowledgement& seen, const Owing& owing);
+  // An operator is given this `through` of the report for `owing`.
+  void note_shown(uint64_t through, const Owing& owing);
+  // No id may be above that. Nobody can answer for the rest of a transfer that is under way, so a program
+  // that is `amid_request` has still paid afterwards.
+  void acknowledge(const Acknowledgement& seen, const Owing& owing, bool amid_request = false);
   // A program answers only for the ones before it, and is not shown `read` entries.
   void acknowledge_inherited(uint64_t through) { acknowledge_owed(std::min(through, account_.base)); }
 
@@ -144,6 +148,8 @@ class Debts {
   uint64_t counted_through_ = 0;  // An entry that only counts may stand for any id up to here.
   uint64_t count_ = 0;
   uint64_t edition_ = 0;
+  // An id that was shown after the latest payment. Calls that are no payments may have taken later ones.
+  std::optional<uint64_t> covers_all_;
 };
 
 }  // namespace keel

@@ -16,9 +16,16 @@ class DebtsTest : public testing::Test {
   // A swap whose outcome the program has read. `owing` follows as a kernel's would.
   void pay() {
     const uint64_t serial = ++owing.last;
+    debts.note_payment();
     journal.record(device::Issued{{"key", std::nullopt, "value"}});
     journal.record(device::Learned{journal.state().stream(kDefaultOutlet).issued()});
     owing.list->consumed.push_back({.serial = serial, .number = serial, .verdict = SwapVerdict::made});
+  }
+
+  // As a holder does, which makes a report first.
+  void acknowledge(uint64_t through, const Owing& word, bool amid_request = false) {
+    debts.note_shown(debts.report(word, {}).through, word);
+    debts.acknowledge({through}, word, amid_request);
   }
 
   void end(const Owing& word, bool is_clean) {
@@ -116,11 +123,11 @@ TEST_F(DebtsTest, AKernelWithoutARingGetsOneCountingEntry) {
 
 TEST_F(DebtsTest, AnAcknowledgementNeverAnswersForLaterSwapsOfAProgramWithoutAList) {
   pay();
-  debts.acknowledge({1}, {});
+  acknowledge(1, {});
   EXPECT_FALSE(debts.has_paid());
   pay();
   pay();
-  debts.acknowledge({2}, {});
+  acknowledge(2, {});
   EXPECT_TRUE(debts.has_paid());
   end({}, false);
   load();
@@ -131,17 +138,35 @@ TEST_F(DebtsTest, AnAcknowledgementNeverAnswersForLaterSwapsOfAProgramWithoutALi
 TEST_F(DebtsTest, OnlyTheLatestIdMakesAProgramOneThatHasNotPaid) {
   pay();
   debts.note_call(++owing.last);
-  debts.acknowledge({1}, owing);
+  acknowledge(1, owing);
   EXPECT_TRUE(debts.has_paid());
+  debts.note_payment();
   owing.newest = 3;  // Its kernel was stopped halfway through a third.
-  debts.acknowledge({2}, owing);
+  acknowledge(2, owing);
   EXPECT_TRUE(debts.has_paid());
   owing.newest = 0;
-  debts.acknowledge({2}, owing);
+  acknowledge(2, owing);
   EXPECT_FALSE(Debts(journal).has_paid());
   pay();
   end(owing, false);
   EXPECT_THAT(listed(), ElementsAre(Pair(3, 0)));
+}
+
+TEST_F(DebtsTest, CallsThatAreNoPaymentsDoNotOutdateAnId) {
+  pay();
+  debts.note_shown(1, owing);
+  owing.last += 5;
+  acknowledge(1, owing);
+  EXPECT_FALSE(debts.has_paid());
+}
+
+TEST_F(DebtsTest, NobodyCanAnswerForATransferThatIsUnderWay) {
+  pay();
+  acknowledge(1, owing, true);
+  EXPECT_TRUE(debts.has_paid());
+  end(owing, false);
+  load();
+  EXPECT_TRUE(debts.holds_program());
 }
 
 TEST_F(DebtsTest, EntriesCanBeAcknowledgedOneByOne) {
@@ -166,9 +191,9 @@ TEST_F(DebtsTest, ABusyProgramStraysUntilWhatWasShownAfterwardsIsAcknowledged) {
   debts.stray().note_shown(2);
   pay();
   debts.stray().note_shown(3);
-  debts.acknowledge({1}, owing);
+  acknowledge(1, owing);
   EXPECT_TRUE(Debts(journal).stray().is_set());
-  debts.acknowledge({2}, owing);
+  acknowledge(2, owing);
   EXPECT_FALSE(Debts(journal).stray().is_set());
 }
 
@@ -179,7 +204,7 @@ TEST_F(DebtsTest, ToStrayAgainOutdatesWhatWasShown) {
   pay();
   inbox_notes::add_ended_tickets(journal, {7});
   debts.stray().note_shown(2);
-  debts.acknowledge({1}, owing);
+  acknowledge(1, owing);
   EXPECT_TRUE(debts.stray().is_set());
   end(owing, false);
   load();

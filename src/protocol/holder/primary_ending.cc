@@ -57,12 +57,13 @@ DebtReport Primary::report_at_rest() const {
 
 std::string Primary::command_to_acknowledge() {
   const uint64_t through = report_at_rest().through;
-  debts_.stray().note_shown(through);
+  debts_.note_shown(through, owing_.value_or(Owing{}));
   return fmt::format("`keel vm swaps {} --acknowledge {}`", local_.meta().name, through);
 }
 
 // A runner does not say in which order an epoch's requests came and went, so all of them count as open.
 void Primary::note_payment() {
+  debts_.note_payment();
   if (journal_.state().open.empty()) debts_.stray().set();
   last_paying_ticket_ = last_open_ticket();
 }

@@ -56,9 +56,7 @@ struct Passing {
 // What a runner says of its guest.
 struct Vitals {
   uint64_t free_bytes = 0;
-  bool old_kernel = false;  // An earlier release loaded it.
-  bool took_no_term =
-      false;  // It has surely not been told of a SIGTERM: it ignores or blocks any that it was sent.
+  bool old_kernel = false;   // An earlier release loaded it.
   bool sees_to_end = false;  // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
   Owing owing;               // As of its latest cut or sleep, and never with a list.
 };

@@ -75,6 +75,15 @@ inline bool says_no_response(std::string_view reply) {
   return reply.starts_with("HTTP/1.1 502 Bad Gateway\r\nKeel-Error: no-response\r\n");
 }
 
+inline constexpr std::string_view kNoMemoryForResponse =
+    "the VM had no memory for the response; the request may have run";
+
+// Whether the kernel has given up a response that the program may still be writing.
+inline bool says_cut_off(std::string_view reply) {
+  return reply.starts_with("HTTP/1.1 502 Bad Gateway\r\nKeel-Error: too-large\r\n") ||
+         (says_no_response(reply) && reply.find(kNoMemoryForResponse) != std::string_view::npos);
+}
+
 // Whether the kernel says that it gave the program nothing of the request.
 inline bool says_not_run(std::string_view reply) {
   return reply.starts_with("HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\n");

@@ -36,7 +36,6 @@ std::optional<Frame> DaemonLink::peek_input() {
 void DaemonLink::show(const Vitals& vitals, const OwingFrame& owing) {
   control_.free_pages = vitals.free_bytes / kPageSize;
   control_.old_kernel = vitals.old_kernel;
-  control_.took_no_term = vitals.took_no_term;
   control_.sees_to_end = vitals.sees_to_end;
   control_.owing.known = owing.known;
   control_.owing.first_kernel = owing.first_kernel;

@@ -141,8 +141,6 @@ void Guest::show_vitals(const OwingFrame& owing) {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
              .old_kernel = has_old_kernel(state),
-             .took_no_term = state.took_term == 0 &&
-                             (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
              .sees_to_end = kernel_sees_to_end()},
             owing);
 }

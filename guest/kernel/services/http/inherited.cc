@@ -10,7 +10,6 @@
 namespace keel::kernel {
 namespace {
 
-constexpr size_t kFullList = 64 * KiB;
 constexpr std::string_view kAcknowledge = "acknowledge=";
 
 int64_t next_inherited(uint64_t after, vm::OwedRecord& record) {
@@ -34,12 +33,12 @@ std::string line_for(const vm::OwedRecord& record) {
          "&value_size=" + std::to_string(swap.value_size) + '\n';
 }
 
+// It is whole, since a debit whose credit was on another page would look like half a transfer.
 std::string list() {
   std::string lines;
   vm::OwedRecord record{.swap = {.serial = owed::acknowledged_inherited()}};
   int64_t found = 0;
-  while (lines.size() < kFullList && (found = next_inherited(record.swap.serial, record)) > 0)
-    lines += line_for(record);
+  while ((found = next_inherited(record.swap.serial, record)) > 0) lines += line_for(record);
   if (found < 0) return response_text(http::status::service_unavailable, "this host is not upgraded yet\n");
   return response_text(http::status::ok, lines, "Content-Type: text/plain\r\n");
 }

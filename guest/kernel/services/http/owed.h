@@ -40,6 +40,7 @@ void note_read(Name name);  // By the current process.
 // Requests are numbered as they are accepted. Both are 0 if none is open.
 void note_open_requests(uint64_t first, uint64_t last);
 void note_end();
+uint64_t last_serial();  // It rises with each payment.
 
 // Of what earlier programs were owed.
 void acknowledge_inherited(uint64_t serial);

@@ -216,6 +216,16 @@ TEST(Owed, AnOverdueTimeoutComesBeforeAnOutcomeThatWaitedThroughAStop) {
   EXPECT_THAT(vm.console, HasSubstr("timeout\nread"));
 }
 
+TEST(Inherited, TheListComesWhole) {
+  Caller vm({"open", "await-term", "request=GET /swaps?owed", "read=100"});
+  for (uint64_t id = 1000; id < 2024; ++id)
+    vm.inherited.push_back({{.serial = id, .value = std::string(100, 'v'), .value_size = 100}, "bank"});
+  vm.send_term();
+  const std::string line = "id=1000&outlet=bank&number=0&outcome=open&key=&value=&value_size=100\n";
+  vm.await("Content-Length: ");
+  EXPECT_THAT(vm.console, HasSubstr("Content-Length: " + std::to_string(1024 * (line.size() + 100))));
+}
+
 TEST(Inherited, ASuccessorReadsTheListAndAcknowledgesItsStart) {
   Caller vm({"open", "await-term", "request=GET /swaps?owed", "read", "request=POST /swaps?acknowledge=x",
              "read", "request=POST /swaps?acknowledge=4", "read", "request=GET /swaps?owed", "read",
