@@ -24,7 +24,7 @@ keel_library(keel_protocol
           calls/call_kind.cc calls/call_pages.cc calls/call_print.cc calls/calls_keys.cc calls/calls_reports.cc
           calls/calls_to_vms.cc calls/service_reply.cc calls/vm_calls.cc
           calls/call_cycles.cc calls/wait_graph.cc holder/loans.cc devices/used_numbers.cc program/overtaking.cc program/request_words.cc
-          calls/calls_offers.cc calls/left_calls.cc holder/primary_calls.cc node/node_calls.cc
+          calls/calls_attempts.cc calls/calls_offers.cc calls/left_calls.cc holder/primary_calls.cc node/node_calls.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
           node/vm.cc node/vm_claim.cc node/vm_record.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)

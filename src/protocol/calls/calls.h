@@ -234,8 +234,10 @@ class Calls {
   bool has_its_turn(const Call& call);
   void dial(CallId id, CallOutlet& outlet);
   std::string why_no_resend(const Call& call, const CallOutlet* outlet) const;
-  bool has_dead_credentials(const Call& call) const;
   void send(const Call& call, CallOutlet& outlet);
+
+  // calls_attempts.cc
+  bool has_dead_credentials(const Call& call) const;
   void on_attempt(CallId id, Attempt attempt);
   void pause_after_failure(const Call& call, const Attempt& attempt);
   std::optional<Effect> effect_of(const Call& call, uint32_t status) const;  // Nothing if it is no outcome.
