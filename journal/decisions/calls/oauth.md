@@ -1,0 +1,64 @@
+# OAuth
+
+## The problem
+
+A tester (a model) brought a service with requests-oauthlib, and a bank that demanded tokens. Keel lost nothing, and stopped paying in three ways, each in 3 of 3 runs.
+
+- A token request is a POST with no key and always the same body. After one had timed out, or met a crash, 30 of 30 later ones got 409 `duplicate`.
+- A retry with a renewed token got 422 while its call was open. The program booked a refusal, and Keel then paid.
+- After an outage that outlasted the token, Keel resent the old one for half the key's lifetime, which was 12 hours, and nobody could end the call.
+
+All three followed the manual, so the rules were at fault.
+
+## What is a payment
+
+| Option | Verdict |
+|---|---|
+| Only a declaration, `repeatable` | Not alone. With default settings one slow response would still stop a VM |
+| A path that ends in `token` | No. That is a guess, and `/card/token` charges a card at some providers |
+| The form that the RFCs define, with no other field | Chosen, beside the declaration. A body with only OAuth's fields has nothing to pay with |
+| The guest's kernel decides | No. It lacks the outlet's settings, and running guests keep their old kernels |
+
+Every kernel lists each open POST as owed, and withdraws it at an answer that is marked as no outcome. That leaves the time in between. So the holder
+keeps those calls' serials in the owed list's account. A record of their own was the first plan, but a holder of 0.6.0 would keep it across a restart, and it would
+then hide a payment of the next program. That holder drops an unknown field of the account at each load.
+
+A refresh token or a code may be good for one use, so Keel must not resend it. The short way was to give 504 for each that is open at a takeover. A planned move would then
+have lost the response, and with it a rotated refresh token. So such requests name their senders as payments do, and differ only in that their doubt is not listed.
+
+## A retry with other headers
+
+| Option | Verdict |
+|---|---|
+| A 5xx only for `Authorization`, `Cookie` and names that look like credentials | No. A header that the list lacks would bring the wrong answer back. A key in the table has only sums, which cannot name the header anyway |
+| A 5xx for any difference in headers alone | Chosen. Its cost is that a real second payment, with the same key and body and another `Value-Date`, gets 504 where 422 was exact |
+| Resends take the newest credentials whenever the header may vary | No. Banks keep each account's keys apart, so another account's token would pay twice. Hence `renewed_headers` |
+
+Reading for that rule found the same danger in fetching a dropped response, which resent the retry's own headers. It now needs the same account, and the same client id.
+
+If the first call was refused and nobody read that, a retry with other headers is sent. Otherwise one unread 401 would have blocked its key until an operator came.
+
+409 `already-made` stays, for a retry that is the same call and whose response is gone. It is documented, and programs that follow the manual rely on it.
+
+## The host's tokens
+
+The second try after a 401 happens inside one attempt, on the thread that has the connections. As a second attempt of the protocol it would have needed a rule for "sent, but without effect"
+in the reports between holders. The permit is asked again before each write, and ends with the token.
+
+With no token, a call that has never left gets 503. But a host that is cut off from the whole bank would then refuse every call and never hand its VM over. So the host first tries
+for a connection to the bank, and without one the call waits as before.
+
+A failed token request stands for a second, so that a wrong secret is not tried at the rate of the payments. At first that held for a failure to connect too, and calls that had waited through an
+outage got 503 in the second after its end. A test found it.
+
+## Giving up
+
+The command answers only after the call's end is committed, also if the running attempt got an outcome. An answer that came sooner could say "refused with 400", and a successor
+would then resend the call and pay. A call that never left ends as `not-sent`, since a doubt would ask the operator to find out what Keel knows.
+
+## Tests that were replaced
+
+Four assertions in `test_call_keys.py` expected 422 for a used key with other headers, and now expect 504 `other-headers`. Each still demands that the request is not sent,
+and that the first call's outcome stays. Those for another path or body still expect 422.
+
+With nine of the new rules taken out together, the tests of each failed.
