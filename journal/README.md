@@ -119,6 +119,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Names, replies and keys live in pages](decisions/calls/replies-in-pages.md)
 - [A client that is right about what happened](decisions/calls/python-client.md)
 - [The gateway](decisions/calls/the-gateway.md)
+- [OAuth](decisions/calls/oauth.md)
 
 ### Programs' restarts, releases and files
 
@@ -194,3 +195,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [A seed depended on the heap](testing/a-seed-depended-on-the-heap.md)
 - [Tests that were replaced in 0.7.0](testing/tests-replaced-in-0.7.0.md)
 - [The simulated operator left a VM stopped](testing/the-simulated-operator-left-a-vm-stopped.md)
+- [The second reading of 0.7.0's tests](testing/the-second-reading-of-0.7.0s-tests.md)

@@ -539,8 +539,12 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Calls to HTTPS services and other VMs
 
+- [A 201's Location led nowhere, and a read with a large head never ended](calls/two-responses-were-of-no-use.md)
+- [A callee that was recovered by force said that a call never ran](calls/a-recovered-callee-said-not-sent.md)
 - [A crash silenced a payer without keys for 5 s](calls/a-crash-silenced-a-payer-without-keys.md)
 - [A fatal TLS alert passed a cut response as whole](calls/a-fatal-alert-ended-a-body.md)
+- [A key that was owed again kept its first expiry](calls/a-key-that-was-owed-again-expired-early.md)
+- [Calls waited on after an outage, and a failover forgot Retry-After](calls/calls-waited-on-after-an-outage.md)
 - [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
 - [A 201 was forgotten if its response stalled](calls/a-stalled-201-was-forgotten.md)
 - [A 302 that was cut short allows not-sent](calls/a-cut-302-allows-not-sent.md)
