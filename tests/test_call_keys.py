@@ -55,8 +55,7 @@ def test_another_request_with_a_used_key_is_refused_and_erases_nothing(relay):
                                      (place, "pay", {"Account": "2"}, "Account"),
                                      (place, "pay", {"Value-Date": "Monday"}, "Value-Date")):
         got = relay.call(where, body=body, headers=headers | more)
-        assert got.verdict == ((504, "other-headers") if more else (422, "key-reused"))
-        assert named in got.body and "201" in got.body
+        assert got.verdict == (504, "key-reused") and named in got.body and "201" in got.body
     varying = dict.fromkeys(["Date", "Traceparent", "X-Request-Id", "X-JWS-Signature", "X-Retry"], "new")
     assert relay.call(place, headers=headers | varying | {"Authorization": "never sent"}).body == "first"
     assert (len(place.arrivals), other.arrivals) == (1, [])
@@ -168,14 +167,14 @@ def test_a_retry_of_a_redirected_call_gets_the_outcome_at_its_last_place(relay, 
     relay.declare_safe_to_end()
     relay.restart()
     assert [relay.call(place, key="k", follows=True).body for place in (old, new)] == ["first"] * 2
-    assert relay.call(old, key="k", body="other").verdict == (422, "key-reused")
-    assert relay.call(old, headers={"Idempotency-Key": "k", "Account": "2"}).verdict == (504, "other-headers")
+    assert relay.call(old, key="k", body="other").verdict == (504, "key-reused")
+    assert relay.call(old, headers={"Idempotency-Key": "k", "Account": "2"}).verdict == (504, "key-reused")
     assert (len(old.arrivals), len(new.arrivals)) == (2, 2)
 
 
 def test_a_redirected_call_never_gets_the_outcome_of_one_to_which_it_did_not_lead(relay):
     old, other = relay.moved(relay.place()), relay.place()
-    assert [relay.call(place, key="k").status for place in (old, other, old)] == [308, 201, 422]
+    assert [relay.call(place, key="k").status for place in (old, other, old)] == [308, 201, 504]
 
 
 @pytest.mark.parametrize("answer", [response(504), BREAK, response(201, bytes(outlets.MIB + 1)), None],
@@ -220,7 +219,7 @@ def test_retries_of_a_key_that_has_moved_to_the_table_are_owed_once(c, relay):
         relay.call_and_leave(place, key="k")
         relay.await_answers()
     assert outcomes(c, relay) == ["made"]
-    assert relay.call(place, key="k", body="other").verdict == (422, "key-reused")
+    assert relay.call(place, key="k", body="other").verdict == (504, "key-reused")
     assert relay.call(place, key="k").verdict == (409, "already-made")
     wait_for(lambda: not outcomes(c, relay), "the outcome to be consumed")
     assert (relay.call(place, key="k").status, len(place.arrivals)) == (409, 1)

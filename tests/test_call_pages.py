@@ -41,7 +41,7 @@ def test_a_copy_from_a_backup_has_old_keys_and_unread_responses(start_cluster, p
 
         for key, place in (("first", first), ("moved", moved)):
             assert relay.call(place, key=key).verdict == (409, "already-made")
-            assert relay.call(place, key=key, body="other").verdict == (422, "key-reused")
+            assert relay.call(place, key=key, body="other").verdict == (504, "key-reused")
         for name, place in unread.items():
             assert relay.call(place, key=name).sha256 == hashlib.sha256(name.encode() * MIB).hexdigest()
         assert {len(place.arrivals) for place in (first, *unread.values())} == {1}

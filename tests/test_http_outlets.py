@@ -265,7 +265,7 @@ def test_an_unread_outcome_is_owed_and_its_retry_is_refused(c, relay, program, k
 def test_a_key_fetches_the_outcome_for_the_program_or_its_successor(c, relay):
     first = relay.place(response(402, b"no funds"))
     relay.call_and_leave(first, key="one")
-    assert relay.call(first, body="other", key="one").verdict == (422, "key-reused")
+    assert relay.call(first, body="other", key="one").verdict == (504, "key-reused")
     assert relay.call(first, key="one").body == "no funds"
     relay.declare_safe_to_end()
     relay.restart("--restart", "always", "--reconciles")

@@ -92,6 +92,24 @@ def test_a_call_that_may_have_run_waits_for_a_token_that_works(relay, bank):
     assert (relay.call(place).verdict, len(place.arrivals)) == ((201,), 6)
 
 
+def test_a_path_that_always_gives_401_stops_no_payments(relay, bank):
+    bank.scripts["/v1/token"] = [bank.give_token] * 4 + [response(429, b"{}", "Retry-After: 30")]
+    place = relay.place(*[response(401)] * 99)
+    assert [relay.call(place, "GET", "").verdict for _ in range(9)] == [NOT_SENT] * 9
+    assert (relay.call("/plain/pay").verdict, len(bank.token_requests)) == ((201,), 5)
+
+
+def test_a_stored_response_shows_no_token_from_before_a_reload(c, relay, bank):
+    place = relay.place(gate := Gate(BREAK), lambda _: response(201, " ".join(bank.tokens).encode()),
+                        outlet="keyed")
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(relay.call, place)
+        wait_for(lambda: place.arrivals, "the call to arrive")
+        reconfigure(c)
+        gate.open()
+        assert (set(waiting.result().body), len(bank.tokens)) == ({"*", " "}, 2)
+
+
 def test_a_call_waits_while_the_whole_bank_is_away(relay, bank):
     usual, bank.tls = bank.tls, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     with ThreadPoolExecutor() as pool:

@@ -131,8 +131,21 @@ def retry(relay):
 def test_a_retry_with_a_new_token_is_told_that_its_call_may_have_run(payer):
     relay, bank = payer("")
     got = retry(relay)
-    assert got.verdict == (504, "other-headers")
+    assert got.verdict == (504, "key-reused")
     assert all(words in got.body for words in ("Authorization", "may have run", "varying_headers"))
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_so_is_one_whose_new_token_is_in_its_query_or_body(relay, has_run):
+    place = relay.place(gate := Gate(), outlet="keyed")
+    relay.call_and_leave(place, key="k")
+    if has_run:
+        gate.open()
+        relay.await_answers()
+    for path, body in ((place.path + "&access_token=new", "pay"), (place.path, "pay&access_token=new")):
+        got = relay.call(path, body=body, key="k")
+        assert got.verdict == (504, "key-reused") and "may have run" in got.body
+    gate.open()
 
 
 def test_a_resend_whose_token_has_expired_is_in_doubt_at_once(payer):

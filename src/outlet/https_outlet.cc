@@ -8,6 +8,8 @@
 namespace keel {
 namespace {
 
+constexpr size_t kTokensHidden = 8;
+
 using Done = std::function<void(Attempt)>;
 
 Attempt refusal_of_a_token_request() {
@@ -22,8 +24,11 @@ Attempt refusal_of_a_token_request() {
 class HttpsOutlet::Line {
  public:
   Line(const Executor& executor, const std::shared_ptr<const HttpsService>& service,
-       const std::string& source)
-      : executor_(executor), service_(service), pool_(executor, service, source) {
+       const std::string& source, std::vector<std::string>& latest_tokens)
+      : executor_(executor),
+        service_(service),
+        pool_(executor, service, source),
+        latest_tokens_(latest_tokens) {
     if (service->token_server) tokens_.emplace(executor, *service, source);
   }
 
@@ -38,9 +43,10 @@ class HttpsOutlet::Line {
       --attempts_;
       done(std::move(attempt));
     };
-    if (!tokens_ || !permit.holds(steady_now()))
-      return pool_.send(std::move(request), std::move(permit), std::move(counted));
-    await_token(std::make_shared<Errand>(Errand{std::move(request), std::move(permit), std::move(counted)}));
+    const bool is_ping = request.method.empty();
+    if (!tokens_ || is_ping) return pool_.send(std::move(request), std::move(permit), std::move(counted));
+    tokens_->get(sender_of(
+        std::make_shared<Errand>(Errand{std::move(request), std::move(permit), std::move(counted)})));
   }
 
  private:
@@ -51,14 +57,15 @@ class HttpsOutlet::Line {
     bool was_refused = false;
   };
 
-  void await_token(const std::shared_ptr<Errand>& errand) {
-    tokens_->get([this, errand](const Result<AccessToken>& token) {
+  Callback<AccessToken> sender_of(const std::shared_ptr<Errand>& errand) {
+    return [this, errand](const Result<AccessToken>& token) {
       token ? send_with(*token, errand) : end_without_token(errand->done, token.error().message);
-    });
+    };
   }
 
   // The pool asks the permit last of all, so no wait for a token can outlast a lease or a key.
   void send_with(const AccessToken& token, const std::shared_ptr<Errand>& errand) {
+    note_use(token);
     CallRequest request = errand->request;
     set_field(request, "Authorization", "Bearer " + token.text);
     Permit permit = errand->permit;
@@ -70,21 +77,25 @@ class HttpsOutlet::Line {
   }
 
   void take(Attempt attempt, const AccessToken& token, const std::shared_ptr<Errand>& errand) {
-    if (attempt.status == kUnauthorized) tokens_->drop(token);
     if (attempt.status == kUnauthorized && attempt.delivery == Delivery::answered) {
-      if (!std::exchange(errand->was_refused, true)) return await_token(errand);
+      if (!std::exchange(errand->was_refused, true)) return tokens_->replace(token, sender_of(errand));
       return errand->done(
           {.delivery = Delivery::unsent,
            .why = "the service answered with the status 401 to the host's token, and to a new one",
            .retry_after = attempt.retry_after,
            .lacks_token = true});
     }
-    std::vector<std::string> quotable = tokens_->latest();
-    if (std::ranges::count(quotable, token.text) == 0) quotable.push_back(token.text);
     std::string response(attempt.response.view());
-    hide_credentials(response, quotable);
+    note_use(token);  // It may have made way since.
+    hide_credentials(response, latest_tokens_);
     attempt.response = Bytes(std::move(response));
     errand->done(std::move(attempt));
+  }
+
+  void note_use(const AccessToken& token) {
+    if (std::ranges::count(latest_tokens_, token.text) > 0) return;
+    if (latest_tokens_.size() == kTokensHidden) latest_tokens_.erase(latest_tokens_.begin());
+    latest_tokens_.push_back(token.text);
   }
 
   // A call waits while this host cannot reach the service at all, and its VM may then move to one that can.
@@ -99,6 +110,7 @@ class HttpsOutlet::Line {
   const std::shared_ptr<const HttpsService> service_;
   HttpsPool pool_;
   std::optional<TokenSource> tokens_;
+  std::vector<std::string>& latest_tokens_;
   size_t attempts_ = 0;  // That have not ended.
 };
 
@@ -116,7 +128,7 @@ void HttpsOutlet::send(CallRequest request, Permit permit, std::function<void(At
     std::erase_if(lines_,
                   [&](const auto& line) { return line->service() != service.get() && line->is_unused(); });
     if (lines_.empty() || lines_.back()->service() != service.get())
-      lines_.push_back(std::make_unique<Line>(away_, service, source_));
+      lines_.push_back(std::make_unique<Line>(away_, service, source_, latest_tokens_));
     lines_.back()->send(std::move(request), std::move(permit), at_home);
   });
 }

@@ -28,6 +28,7 @@ class HttpsOutlet final : public CallOutlet {
   const std::string source_;
   std::shared_ptr<const HttpsService> service_;
   std::vector<std::unique_ptr<Line>> lines_;  // On `away`. All but the last only finish their calls.
+  std::vector<std::string> latest_tokens_;    // Likewise. A response that a service has stored may quote any.
 };
 
 }  // namespace keel

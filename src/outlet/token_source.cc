@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kLongestMargin = 30s;
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 30s;
-constexpr size_t kTokensHidden = 8;
 
 }  // namespace
 
@@ -18,17 +17,22 @@ TokenSource::TokenSource(const Executor& executor, const HttpsService& service, 
       server_(service.token_server->config.authority),
       pool_(executor, service.token_server, std::move(source)) {}
 
-void TokenSource::get(Callback<AccessToken> done) {
-  const Time now = steady_now();
-  if (token_ && now >= token_->expires) token_.reset();
-  if ((!token_ || now >= token_->renew_at) && !is_fetching_ && now >= failure_ends_) fetch();
-  if (token_) return done(*token_);
-  is_fetching_ ? waiting_.push_back(std::move(done)) : done(tl::unexpected(failure_));
+// Many calls may be refused with one token, and the later of them must not drop its successor.
+void TokenSource::replace(const AccessToken& refused, Callback<AccessToken> done) {
+  if (token_ && token_->text == refused.text) was_refused_ = true;
+  await({std::move(done), true});
 }
 
-// Many calls may be refused with one token, and the later of them must not drop its successor.
-void TokenSource::drop(const AccessToken& refused) {
-  if (token_ && token_->text == refused.text) token_.reset();
+void TokenSource::await(Waiter waiter) {
+  const Time now = steady_now();
+  const bool has_one = token_ && now < token_->expires && !was_refused_;
+  if ((!has_one || now >= token_->renew_at) && !is_fetching_ && now >= failure_ends_) fetch();
+  !has_one&& is_fetching_ ? waiting_.push_back(std::move(waiter)) : answer(waiter, now);
+}
+
+void TokenSource::answer(const Waiter& waiter, Time now) const {
+  const bool will_do = token_ && now < token_->expires && !(was_refused_ && waiter.needs_new);
+  will_do ? waiter.done(*token_) : waiter.done(tl::unexpected(failure_));
 }
 
 void TokenSource::fetch() {
@@ -52,15 +56,13 @@ void TokenSource::take(const Attempt& attempt, Time asked_at) {
       });
   if (token) {
     token_ = *token;
-    if (latest_.size() == kTokensHidden) latest_.erase(latest_.begin());
-    latest_.push_back(token->text);
+    was_refused_ = false;
   } else {
     failure_ = {token.error().code, fmt::format("{} gave no token: {}", server_, token.error().message)};
     if (attempt.delivery != Delivery::unsent)
       failure_ends_ = now + std::clamp(attempt.retry_after, kShortestPause, kLongestPause);
   }
-  for (const Callback<AccessToken>& done : std::exchange(waiting_, {}))
-    token ? done(token) : done(tl::unexpected(failure_));
+  for (const Waiter& waiter : std::exchange(waiting_, {})) answer(waiter, now);
 }
 
 }  // namespace keel

@@ -16,11 +16,19 @@ class TokenSource {
   TokenSource(const Executor& executor, const HttpsService& service, std::string source);
 
   // Gives one that has not expired, at once if it has one. Those who wait share a single request.
-  void get(Callback<AccessToken> done);
-  void drop(const AccessToken& refused);
-  const std::vector<std::string>& latest() const { return latest_; }  // That a response might quote.
+  void get(Callback<AccessToken> done) { await({std::move(done)}); }
+  // For a call that has got 401. The path may be to blame, so other calls go back to the refused token if the
+  // server gives no new one.
+  void replace(const AccessToken& refused, Callback<AccessToken> done);
 
  private:
+  struct Waiter {
+    Callback<AccessToken> done;
+    bool needs_new = false;
+  };
+
+  void await(Waiter waiter);
+  void answer(const Waiter& waiter, Time now) const;
   void fetch();
   void take(const Attempt& attempt, Time asked_at);
 
@@ -29,9 +37,9 @@ class TokenSource {
   const std::string server_;
   HttpsPool pool_;
   std::optional<AccessToken> token_;
-  std::vector<std::string> latest_;
+  bool was_refused_ = false;  // That one.
   bool is_fetching_ = false;
-  std::vector<Callback<AccessToken>> waiting_;
+  std::vector<Waiter> waiting_;
   // A server may lock out a client that keeps failing, so a failure that it has seen stands for a while.
   Error failure_;
   Time failure_ends_ = kLongAgo;

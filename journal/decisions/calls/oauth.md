@@ -26,12 +26,13 @@ then hide a payment of the next program. That holder drops an unknown field of t
 A refresh token or a code may be good for one use, so Keel must not resend it. The short way was to give 504 for each that is open at a takeover. A planned move would then
 have lost the response, and with it a rotated refresh token. So such requests name their senders as payments do, and differ only in that their doubt is not listed.
 
-## A retry with other headers
+## A retry with other credentials
 
 | Option | Verdict |
 |---|---|
 | A 5xx only for `Authorization`, `Cookie` and names that look like credentials | No. A header that the list lacks would bring the wrong answer back. A key in the table has only sums, which cannot name the header anyway |
-| A 5xx for any difference in headers alone | Chosen. Its cost is that a real second payment, with the same key and body and another `Value-Date`, gets 504 where 422 was exact |
+| A 5xx for any difference in headers alone | Built first. A tester (a model) then got 422, and the payment, with a token in the query or the form, and with a multipart body |
+| A 5xx for any difference | Chosen. Its cost is that a real second payment under a used key gets 504, where 422 was exact. `Keel-Error` is `key-reused` as before |
 | Resends take the newest credentials whenever the header may vary | No. Banks keep each account's keys apart, so another account's token would pay twice. Hence `renewed_headers` |
 
 Reading for that rule found the same danger in fetching a dropped response, which resent the retry's own headers. It now needs the same account, and the same client id.
@@ -39,6 +40,7 @@ Reading for that rule found the same danger in fetching a dropped response, whic
 If the first call was refused and nobody read that, a retry with other headers is sent. Otherwise one unread 401 would have blocked its key until an operator came.
 
 409 `already-made` stays, for a retry that is the same call and whose response is gone. It is documented, and programs that follow the manual rely on it.
+At an outlet that lets credentials differ, it is 504. Taking a retry's headers needs the same account too: at first a renewed token brought another `X-Api-Key` along.
 
 ## The host's tokens
 
@@ -51,6 +53,12 @@ for a connection to the bank, and without one the call waits as before.
 A failed token request stands for a second, so that a wrong secret is not tried at the rate of the payments. At first that held for a failure to connect too, and calls that had waited through an
 outage got 503 in the second after its end. A test found it.
 
+The tester found three more faults in the first version.
+
+- To spare a token request, a call whose permit had run out went straight to the pool. But a lease can return during the dial, and the call would then have left without the host's token. Found by reading, and 40 freezes did not hit it.
+- A path that always gave 401 dropped two good tokens at each call: 21 token requests in 0.44 s, then 429, and 503 for every payment. The second token is now kept, and so is the first until a new one comes.
+- A reload forgot which tokens to hide.
+
 ## Giving up
 
 The command answers only after the call's end is committed, also if the running attempt got an outcome. An answer that came sooner could say "refused with 400", and a successor
@@ -58,7 +66,7 @@ would then resend the call and pay. A call that never left ends as `not-sent`, s
 
 ## Tests that were replaced
 
-Four assertions in `test_call_keys.py` expected 422 for a used key with other headers, and now expect 504 `other-headers`. Each still demands that the request is not sent,
-and that the first call's outcome stays. Those for another path or body still expect 422.
+The assertions in `test_call_keys.py`, `test_call_pages.py` and `test_http_outlets.py` that expected 422 for a used key now expect 504. Each still demands that the request is not sent,
+and that the first call's outcome stays.
 
 With nine of the new rules taken out together, the tests of each failed.

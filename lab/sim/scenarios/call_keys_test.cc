@@ -104,11 +104,11 @@ TEST_F(CallKeys, FetchAResponseAgainOnlyForTheSameAccount) {
   };
   for (const uint32_t payment : {1, 2, 3, 4}) ASSERT_EQ(pay(payment, "alice"), kPaid);
   pay_others(kMoreThanTheJournalKeeps);
-  EXPECT_EQ(std::pair(pay(1, "alice"), pay(2, "bob")), std::pair(kPaid, kConflict));
+  EXPECT_EQ(std::pair(pay(1, "alice"), pay(2, "bob")), std::pair(kPaid, kInDoubt));
   receiver.keyed_terms.renewed_headers = {"Authorization"};
   EXPECT_EQ(pay(3, "alice-again"), kPaid);
   receiver.keyed_terms.client_id = "second";
-  EXPECT_EQ(pay(4, "alice"), kConflict);
+  EXPECT_EQ(pay(4, "alice"), kInDoubt);
   EXPECT_EQ(std::tuple(arrivals(1), arrivals(2), arrivals(3), arrivals(4)), std::tuple(2, 1, 2, 1));
 }
 

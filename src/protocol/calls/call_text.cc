@@ -179,9 +179,9 @@ Bytes error_response(CallError error, std::string_view why) {
       {{"400 Bad Request", "invalid"},
        {"503 Service Unavailable", "not-sent"},
        {"409 Conflict", "duplicate"},
-       {"422 Unprocessable Entity", "key-reused"},
+       {"504 Gateway Timeout", "key-reused"},
        {"409 Conflict", "already-made"},
-       {"504 Gateway Timeout", "other-headers"},
+       {"504 Gateway Timeout", "already-made"},
        {"504 Gateway Timeout", "in-doubt"},
        {"502 Bad Gateway", "too-large"}}};
   const auto [status, name] = kErrors.at(static_cast<size_t>(error));

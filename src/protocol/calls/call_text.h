@@ -50,7 +50,7 @@ enum class CallError : uint8_t {
   duplicate,
   key_reused,
   already_made,
-  other_headers,
+  already_made_as_5xx,
   // The call is in doubt, if it is a payment.
   in_doubt,
   too_large,

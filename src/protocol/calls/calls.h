@@ -198,6 +198,7 @@ class Calls {
 
   // calls_keys.cc
   static std::string already_made(const Call& first);
+  CallError already_made_at(const std::string& outlet) const;
   std::string difference_from(const Call& first, const Call& call, const CallRequest& request) const;
   void reuse_key(Call first, Call call, const CallRequest& request, GuestCall news);
   // Makes it a resend of the first, if that is safe.

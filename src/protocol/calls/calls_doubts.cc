@@ -34,7 +34,7 @@ std::string Calls::what_happened(const Call& call) const {
 
 void Calls::doubt(Call call, const std::string& why, CallError error) {
   if (!call.has_effect) return end_unanswered(std::move(call), error, why);
-  if (call.effect == Effect::ran) return end_unsent(call, CallError::already_made, already_made(call));
+  if (call.effect == Effect::ran) return end_unsent(call, already_made_at(call.outlet), already_made(call));
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
   const Open& open = open_.at(call.id);

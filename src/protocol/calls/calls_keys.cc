@@ -29,20 +29,18 @@ bool is_same_but_for_headers(const Call& first, const Call& call) {
   return first.digest == call.digest || led_to(first, call) || follows(first, call);
 }
 
-// Any header can carry a credential, so one that differs only there may be a retry with a new token. A
-// program would book a 4xx as the refusal of a payment that has been made, or is yet to be.
-std::pair<CallError, std::string> answer_to_other(const Call& first, const Call& call,
-                                                  std::string_view difference) {
-  const std::string fact =
-      fmt::format("the first call with this key had {}, and it {}", difference, fate_of(first));
-  if (!is_same_but_for_headers(first, call))
-    return {CallError::key_reused, fact + ". Give each call a key of its own"};
-  return {
-      CallError::other_headers,
-      fact +
-          ". This request was not sent, but that call may have run. If this is its retry, name the header "
-          "in the outlet's varying_headers, or in its renewed_headers if all its values mean one "
-          "account. If not, give each call a key of its own"};
+// A header, the query or the body can carry a credential, so any such request may be a retry with a new
+// token. Its answer is a 5xx, since a program would book a 4xx as the refusal of a payment that may yet be
+// made.
+std::string key_reused(const Call& first, const Call& call, std::string_view difference) {
+  return fmt::format(
+      "the first call with this key had {}, and it {}. This request was not sent{}. {}", difference,
+      fate_of(first), first.effect == Effect::none ? "" : ", but that call may have run",
+      is_same_but_for_headers(first, call)
+          ? "If this is its retry, name the header in the outlet's varying_headers, or in its "
+            "renewed_headers "
+            "if all its values mean one account. If not, give each call a key of its own"
+          : "A retry must have the same method, path and body, and any other call a key of its own");
 }
 
 // A holder of 0.5.0 took a 5xx for an outcome. Nothing bounds the age of such a call's key, so it is not
@@ -65,6 +63,13 @@ std::string Calls::already_made(const Call& first) {
              ? "an operator has found that the call with this key was sent"
              : fmt::format("the call with this key got the status {}, and its response is not kept",
                            first.status);
+}
+
+// No retry with new credentials may get a 4xx.
+CallError Calls::already_made_at(const std::string& outlet) const {
+  const CallTerms& terms = terms_of(outlet);
+  return terms.varying_headers.empty() && terms.renewed_headers.empty() ? CallError::already_made
+                                                                        : CallError::already_made_as_5xx;
 }
 
 std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
@@ -94,10 +99,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   if (!difference.empty()) {
     const bool is_free = was_refused ? is_redirected || !debts_.is_listed(first.debt, true)
                                      : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
-    if (!is_free && !mends) {
-      const auto [error, why] = answer_to_other(first, call, difference);
-      return refuse(news, error, why);
-    }
+    if (!is_free && !mends) return refuse(news, CallError::key_reused, key_reused(first, call, difference));
   } else if (!was_refused && !(is_over && first.debt == 0 && book_.response(first.id).empty() &&
                                fetch(call, first, request))) {
     if (first.digest == call.digest) renew(first, request, news.request);
@@ -144,6 +146,7 @@ void Calls::renew(const Call& first, const CallRequest& retry, const std::string
   const CallTerms& terms = terms_of(first.outlet);
   const auto open = open_.find(first.id);
   if (terms.renewed_headers.empty() || open == open_.end() || open->second.state == Open::State::answered ||
+      !has_same_account(first.print, retry, terms) ||
       !renews(parse_call(book_.request(first.id)).value_or(retry), retry, terms))
     return;
   book_.put(first, text, std::nullopt);
@@ -162,7 +165,7 @@ void Calls::join(Call first, const GuestCall& repeat) {
     const Caller caller{repeat.ticket, std::exchange(first.ticket, repeat.ticket)};
     first.unattended = first.consumed = false;
     book_.put(first);
-    if (is_stored) return tell_outcome(caller, debt, CallError::already_made, already_made(first));
+    if (is_stored) return tell_outcome(caller, debt, already_made_at(first.outlet), already_made(first));
     return tell_outcome(caller, debt, CallError::in_doubt,
                         fmt::format("call {} is in doubt: {}", to_string(id), first.why));
   }
@@ -205,7 +208,7 @@ void Calls::read_pages() {
     Bytes response;
     if (!cache_.attempt([&] { response = Bytes(pages_->response(call.id)); })) break;
     // Only an import can bring that.
-    if (response.empty()) response = error_response(CallError::already_made, already_made(call));
+    if (response.empty()) response = error_response(already_made_at(call.outlet), already_made(call));
     deliver(call, awaiting_pages_.front().second, call.status, response);
   }
   if (std::erase_if(unchecked_, std::bind_front(&Calls::check_key, this)) > 0) pump(lease_->load());
@@ -225,8 +228,7 @@ bool Calls::check_key(CallId id) {
   const CallRequest request = parse_call(book_.request(id)).value_or(CallRequest{});
   const std::string difference = difference_from(*first, call, request);
   if (!difference.empty()) {
-    const auto [error, why] = answer_to_other(*first, call, difference);
-    end_without_effect(std::move(call), error, why);
+    end_without_effect(call, CallError::key_reused, key_reused(*first, call, difference));
   } else if (no_room.empty() && fetch(call, *first, request)) {
     book_.put(std::move(call));
   } else {
@@ -237,7 +239,7 @@ bool Calls::check_key(CallId id) {
     call.print = first->print;
     call.first_allowed = first->first_allowed;
     call.clock_series = first->clock_series;
-    end_unsent(std::move(call), CallError::already_made, already_made(*first));
+    end_unsent(std::move(call), already_made_at(first->outlet), already_made(*first));
   }
   return true;
 }
