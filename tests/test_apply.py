@@ -264,7 +264,8 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
     vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
     assert (vm["program"]["args"][0], vm["swaps_issued"]) == ("pay=bob", 2)
     assert not has_root or exported_file(c, "job", "/payee", tmp_path / "export") == "bob"
-    c.keel("apply", file("carol", "say=2"), yes=True, watch=0)
+    done = keel(c, "apply", file("carol", "say=2"), "--yes", "--watch", 0)
+    assert done.returncode == 0 and "again" not in done.stdout + done.stderr
     c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
 
 

@@ -131,7 +131,7 @@ def test_an_unfinished_job_is_pruned_only_with_kill(c, declare, job, kind):  # n
 
 def test_going_back_does_not_kill_the_job_that_the_rollout_started(c, declare, job):  # noqa: F811
     def file(payee, other):
-        first = job(run=payee, args=[f"say={payee}"]).read_text()
+        first = job(run=payee, reconciles=True, args=[f"pay={payee}"]).read_text()
         path = declare(name="other", program="starter", args=[other])
         path.write_text(first + path.read_text())
         return path
@@ -139,8 +139,9 @@ def test_going_back_does_not_kill_the_job_that_the_rollout_started(c, declare, j
     c.keel("apply", file("alice", "say=1"), watch=0)
     code, message = refusal(c, "apply", file("bob", "abort"), yes=True, watch=0, kill=True)
     vm = c.vm("job")
-    assert (code, vm["state"], vm["program"]["args"]) == (1, "running", ["say=bob"]) and "job" in message
+    assert (code, vm["state"], vm["program"]["args"]) == (1, "running", ["pay=bob"]) and "job" in message
     assert c.keel("apply", abort=True, yes=True, kill=True)["returned"] == ["job"]
+    assert payments(c) == 2
 
 
 @KINDS
@@ -269,7 +270,8 @@ def test_a_payer_is_restarted_only_if_both_releases_are_safe_to_end(c, job, tmp_
 
 
 @pytest.mark.parametrize("old, change", [
-    ({"args": ["say=1", "exit=0"]}, {"env": {"MODE": "loop"}}), ({"args": ["say=1", "exit=0"]}, {"memory": 32}),
+    ({"args": ["say=1", "exit=0"]}, {"env": {"MODE": "loop"}}),
+    ({"args": ["say=1", "exit=0"]}, {"memory": 32}),
     ({"args": ["say=1"]}, {"env": {"MODE": "loop"}}), ({"args": ["say=1"], "kind": "job"}, {"memory": 32}),
     ({"args": ["say=1"], "safe_to_end": "between-requests"}, {"memory": 32})], ids=str)
 def test_a_file_does_not_redeclare_a_release_that_it_may_go_back_to(c, job, old, change):  # noqa: F811

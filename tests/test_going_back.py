@@ -50,6 +50,17 @@ def test_it_ends_nothing_until_the_operator_has_chosen(c, tmp_path, rehearsal, c
     assert keel(c, "vm", "restart", "vm", "--back").returncode == REFUSED
 
 
+@pytest.mark.parametrize("declared", [[], ["--safe-to-end", "on-exit"]], ids=["job", "on-exit"])
+def test_a_repeat_with_a_choice_runs_no_finished_program(c, tmp_path, declared):
+    shutil.copy(STARTER, root := filer_root(tmp_path / "root"))
+    c.keel("vm", "create", "vm", "--root", root, "--program", "/starter", *declared, "--", "pay=a", "exit=0")
+    c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
+    c.keel("vm", "restart", "vm", "--program", "/filer", "--kind", "worker", "--")
+    for _ in range(2):
+        c.keel("vm", "restart", "vm", release=1, keep="/data")
+        assert c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")["swaps_issued"] == 1
+
+
 def test_choices_that_make_no_sense_are_refused(c, tmp_path):
     with_changed_fees(c, tmp_path)
     c.keel("vm", "create", "plain", program=STARTER, kind="worker")

@@ -24,6 +24,8 @@ nothing else to start, so the old one stays down, however often its policy tries
 The choices travel in a variable of the one image that is loaded. The restart's progress has it, so it outlasts a failover, and the stored release does not, so no later
 return overwrites a ledger on an old answer. An overwritten file is lent to /lost+found in the later release's name, so going forward again returns it.
 
+A choice makes even the present release load again, to get its files. A tester (a model) found that a repeat of the command then ran a finished program that was no job, since only a replaced release had the mark.
+
 Foreseeing repeats the switch's rules, and could drift from them. `Release.WhateverTheGuestDoesItsDataStaysAndGoingBackWorks` therefore compares the two at each return in 100 random histories.
 
 ## What it costs
