@@ -51,6 +51,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A retired name ran again for another holder](clients/a-retired-name-ran-again-for-another-holder.md)
 - [A short stall collapsed a VM with keyed clients](clients/a-short-stall-collapsed-a-vm-with-keyed-clients.md)
 - [A trace said "not run" without proof](clients/a-trace-said-not-run-without-proof.md)
+- [HAProxy dropped the only hosts that could serve](clients/haproxy-dropped-the-only-hosts-that-could-serve.md)
 - [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
 - [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
 - [A 429 after paying freed the key](clients/a-429-after-paying-freed-the-key.md)
@@ -434,6 +435,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Operators' commands
 
+- [A reload failed a host's VMs over](operations/a-reload-failed-a-hosts-vms-over.md)
 - [`--yes=false` deleted](operations/yes-false-deleted.md)
 - [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
 - [`ok-to-stop` ignored a joining host](operations/ok-to-stop-ignored-a-joining-host.md)

@@ -51,7 +51,7 @@ TEST(AuditLines, WithoutSumsNoMajorityPassesABadBitOrBlamesTheSoundCopy) {
   const std::vector<Json> lines = compare_copies({{"h1", sound}}).lines;
   for (size_t bit = 0; bit < 8 * sound.size(); ++bit) {
     const std::string bad = with_bad_bit(sound, bit);
-    for (const std::string& second : {bad, sound}) {
+    for (const std::string& second : {bad, sound, std::string()}) {
       const AuditLines file = compare_copies({{"h1", bad}, {"h2", second}, {"h3", sound}});
       EXPECT_FALSE(file.damaged.contains("h3")) << bit;
       if (file.whole) {
