@@ -157,6 +157,26 @@ def test_a_prune_drops_such_an_original_if_its_copy_had_another_name(c, store, s
     assert not objects(store, original)
 
 
+def test_a_bulk_restore_leaves_out_an_original_whose_renamed_copy_was_pruned(c, store, start_cluster):
+    for name in ("teller", "payroll"):
+        create(c, name)
+        then = pay_and_back_up(c, name, 1)
+    assert c.send("payroll", "pay later") == "paid 2"
+    second = successor_of(c, start_cluster)
+    store.run("restore", "name=*", "--suffix=-2", into=second, at=then, replace=True, start=True,
+              exits=REFUSED)
+    second.keel("vm", "accept", "payroll-2", listed=True)
+    pay(second, "payroll-2", 2)
+    second.keel("vm", "delete", "payroll-2")
+    wait_for(lambda: store.of_one("list", "payroll-2")["deleted"], "the deletion's mark", 15)
+    pay(second, "teller-2", 2)
+    store.run("prune", "name=*", before=datetime.now(timezone.utc).isoformat(), deleted=True)
+    third = successor_of(second, start_cluster)
+    # The teller's original comes too, since its copy was never deleted, and is held.
+    restored = store.run("restore", "name=*", into=third, replace=True, start=True, exits=REFUSED)["vms"]
+    assert {vm["name"]: vm["held"] for vm in restored} == {"teller": True, "teller-2": False}
+
+
 def lose_lease_store(cluster):
     """No host remembers a record either."""
     cluster.dev("kill", *(host for host in cluster.hosts if cluster.server(host)["state"] == "up"))

@@ -97,6 +97,24 @@ def test_a_clock_that_is_a_little_fast_changes_no_instant(c, store, tmp_path):
     assert {books_in(store, c, name, at=then) for name in TELLERS} == {"sound 2"}
 
 
+def test_a_name_does_not_mean_a_deleted_vm_that_was_created_beside_a_fast_clock(c, store, tmp_path):
+    restart_with_clock(c, "h2", 3600, tmp_path)
+    for name in TELLERS:
+        create(c, name)
+    await_backups(c, *TELLERS)
+    (tmp_path / "3600.so").unlink()
+    c.dev("restart", "h2")
+    pay_each(c, 1)
+    heirs = {}
+    for name in TELLERS:
+        c.keel("vm", "delete", name)
+        heirs[name] = create(c, name)["id"]
+    await_backups(c, *TELLERS)
+    c.dev("kill", *c.hosts)
+    assert {vm["name"]: vm["id"] for vm in store.run("verify", "name=*")["vms"]} == heirs
+    assert {name: store.of_one("verify", name)["id"] for name in TELLERS} == heirs
+
+
 @pytest.mark.network_faults
 def test_a_vm_stays_deleted_although_a_sender_that_was_cut_off_went_on(c, store, tmp_path):
     for host in c.hosts:  # A base then takes as long as that of a VM of a gigabyte.

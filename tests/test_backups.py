@@ -9,8 +9,11 @@ from datetime import datetime, timezone
 import pytest
 
 from backup_store import Store, await_backups, needs_s3
+from declarations import BETWEEN_REQUESTS
 from harness import BUILD, CommandFailed, wait_for
 from harness.s3 import S3Server
+from https_receiver import Receiver
+from test_http_outlets import Relay
 from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 
 FAILED, USAGE, REFUSED = 1, 2, 3
@@ -140,6 +143,20 @@ def test_a_restore_beside_its_original_is_held_and_takes_labels_and_hostnames(c,
     assert (exposure["vm"], exposure["settings"]["key_lifetime_s"]) == ("shop-2", 77)
     await_backups(c, "shop-2")
     assert restore(0, replace=True)["held"] is False
+
+
+def test_a_restore_from_before_the_first_outlet_for_calls_is_held(c, store, program, tmp_path):  # noqa: F811
+    with Receiver(c, tmp_path) as bank:
+        teller = Relay(c, program, "--outlet", "default", *BETWEEN_REQUESTS, receiver=bank.add_outlets())
+        assert teller.call("/default", body="number=1&key=early&value=paid").status == 200
+        await_backups(c, teller.name)
+        then = datetime.now(timezone.utc).isoformat()
+        teller.restart("--outlet", "plain")
+        assert teller.call(teller.place()).status == 201
+        c.keel("vm", "delete", teller.name)
+        copy = store.of_one("restore", teller.name, "--suffix=-2", into=c, at=then, replace=True, start=True,
+                            exits=REFUSED)
+        assert copy["held"] and copy["review"]["calls"]
 
 
 def test_a_caller_and_its_callee_are_both_held(c, store, program, callee_program):  # noqa: F811

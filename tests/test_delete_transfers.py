@@ -48,6 +48,17 @@ def test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved(c, trans
     c.keel("vm", "delete", "worker", "--accept-loss")
 
 
+def test_so_is_one_that_has_paid_for_no_request_whatever_it_declares(c):
+    c.create_vm("worker", "starter", args=["pay=debit"], safe_to_end="between-requests")
+    assert c.send("worker", "count") == "1"
+    for command in ("stop", "move", "start"):
+        c.keel("vm", command, "worker")
+        refused = keel(c, "vm", "delete", "worker")
+        assert refused.returncode == REFUSED and "outside any request" in refused.stderr
+    acknowledge(c, "worker")
+    c.keel("vm", "delete", "worker")
+
+
 @MANNERS
 def test_a_worker_that_has_finished_its_transfer_is_deleted_on_an_operators_word(c, transferrer, manner):
     begin_transfer(c, transferrer, 1, manner)

@@ -115,12 +115,23 @@ def test_a_swap_that_is_posted_at_sigterm_is_owed(steady_cluster, program, kind)
     assert [swap["number"] for swap in owed(steady_cluster, service.name)["swaps"]] == list(range(made))
 
 
-@pytest.mark.parametrize("kind", ["calm", "node", "mute", "polled", "parting", "blocked"])
-def test_or_booked_by_a_program_that_is_safe_to_end_on_its_exit(steady_cluster, program, kind):
-    """That is true only of the first. The others exit with 0 before they read, which Keel can see."""
+# Those with None wait only for a moment, so the bank's speed decides whether they have the outcome.
+@pytest.mark.parametrize("kind, made, held", [
+    ("calm", 2, False), ("single", 3, True), ("java", 3, True), ("edge", 2, None), ("input", 2, None),
+    ("nimble", 2, None), ("late", 2, None), ("tardy", 2, None), ("node", 2, True), ("mute", 2, True),
+    ("polled", 2, True), ("parting", 2, True), ("blocked", 2, True)])
+def test_or_booked_by_a_program_that_is_safe_to_end_on_its_exit(steady_cluster, program, kind, made, held):
+    """That is true only of the first. The others may exit with 0 before they read, which Keel can see."""
     service = post_one(steady_cluster, program, kind, *ON_EXIT)
     restart(service)
-    assert (check_books(service), steady_cluster.vm(service.name)["held"]) == (2, kind != "calm")
+    assert check_books(service) == made and held in (None, steady_cluster.vm(service.name)["held"])
+
+
+def test_one_that_may_read_it_and_never_book_it_leaves_it_listed(steady_cluster, program):
+    """If it did read it, nothing shows that its declaration is false, so the list holds nothing up."""
+    service = post_one(steady_cluster, program, "frozen", *ON_EXIT)
+    restart(service)
+    assert [swap["number"] for swap in steady_cluster.keel("vm", "swaps", service.name)["swaps"]] == [0, 1]
 
 
 @pytest.mark.parametrize("bank", ["slow", "silent"])

@@ -1,6 +1,5 @@
 """Restarts and rollouts of VMs that were stopped in the middle of their work."""
 
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -38,6 +37,8 @@ def test_a_service_that_was_stopped_before_it_booked_a_payment_is_not_ended(c, t
     start_paying(c, "ponders", "/pay", tmp_path)
     c.keel("vm", "stop", "ponders")
     assert restart_refusal(c, "ponders", program="/app") == "undeclared"
+    stopped = c.vm("ponders")
+    assert stopped["has_paid"] and owed(c, "ponders")["through"] == stopped["swaps_issued"]
     c.keel("vm", "start", "ponders")
     assert restart_refusal(c, "ponders", program="/app") == "undeclared"
     assert restart_refusal(c, "ponders", "--finish-within", 0, program="/app") == "held"
@@ -115,23 +116,23 @@ def test_a_release_that_awaits_its_start_does_not_run_when_it_is_taken_back(c, t
     assert booked(c, "unstarted", tmp_path) == 1
 
 
-@pytest.mark.parametrize("job, rest", [
-    ("pays", ["swap=last"]), ("renamed", ["swap=last"]), ("slow", ["sleep=600000"])])
+@pytest.mark.parametrize("job, rest", [("pays", ["swap=last"]), ("slow", ["sleep=600000"])])
 def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path, job, rest):
-    def declare(version, program=STARTER):
+    def declare(version):
         steps = ["handle-term", "swap=bonus", "sleep=600000", *rest, "exit=0"]  # The signal ends the sleep.
-        return write_vms(tmp_path, name=job, program=str(program), up_after_s=0.1, grace_s=1, args=steps,
+        return write_vms(tmp_path, name=job, program=str(STARTER), up_after_s=0.1, grace_s=1, args=steps,
                          env={"V": version}, run=version)
 
     c.keel("apply", declare("1"), watch=0)
     c.keel("vm", "stop", job)
     assert "--kill" in refusal(c, "apply", declare("2"), yes=True, watch=0)[1]
-    program = shutil.copy(STARTER, tmp_path / "old") if job == "renamed" else STARTER
-    keel(c, "apply", declare("1", program), "--yes", "--watch", 0)
-    c.keel("vm", "start", job)
-    vm = c.vm(job)
-    assert (vm["swaps_issued"], vm["program"]["env"]["V"], vm["restarting"]) == (1, "1", None)
     assert not c.events(vm=job, kind="restarted")
+    assert "keel vm swaps" in refusal(c, "apply", declare("2"), yes=True, watch=0, kill=True)[1]
+    acknowledge(c, job)
+    assert c.keel("apply", abort=True, yes=True, kill=True)["returned"] == [job]
+    keel(c, "vm", "start", job)
+    vm = c.wait_for_vm(job, lambda now: now["state"] == "exited")
+    assert (vm["swaps_issued"], vm["program"]["env"]["V"], vm["restarting"]) == (1, "1", None)
 
 
 @pytest.mark.parametrize("kind", ["job", "undeclared"])

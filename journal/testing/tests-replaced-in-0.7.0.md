@@ -34,9 +34,44 @@ their timers' payments. The Java clerk also had to exit with 0, where a JVM give
 | test_clerks.py forced all but the last restart, and accepted a hold whenever something was owed | Graceful clerks get plain restarts, and may not be held. Abrupt ones must be refused, and then held | Each outcome is now prescribed |
 | `test_a_call_whose_timeout_falls_into_a_stop_is_owed_until_its_retry`: the restart waited for the retry | It is refused, and passes after the retry and an acknowledgement | The same ledger. Its `on-exit` twin is in test_stopped_restarts.py |
 | test_stopped_restarts.py: a restart waited for a service that computes or retries | Refused undeclared, and waited for as `on-exit`, even while stopped | The same ledgers |
-| `test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed` named what each of 14 ways to wait left owed | All 14 are refused, and when forced must list every swap. `on-exit` passes for the one that finishes, and holds the five that exit before they read | No way to wait is excused |
+| `test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed` named what each of 14 ways to wait left owed | All 14 are refused, and when forced must list every swap. As `on-exit`, each must have booked all or be held, and seven must be held. One reads its outcome and never books it, so that swap need only be listed | That one lost its hold: it needs a false declaration that nothing shows |
 | upgrade/test_old_reads.py | Refused undeclared, and waited for as `on-exit` | It now checks the credit of a restart in mid-transfer |
 | `test_an_old_kernels_silence_is_not_taken_for_nothing_owed` let one acknowledgement excuse later swaps | Refused, and held when forced | Stricter |
 | A copy whose original had an open swap was restarted with `--kill` (test_import.py) | It is held until an acknowledgement | Stricter |
 | `test_calls_for_the_primary_follow_a_vm_that_keeps_moving` paid at each start | It also acknowledges that | One more call that must follow the VM |
-| The independent check of transfers accepted a payment that was listed only as `read` | It does not. A new check demands that every payment of a transfer that was cut off is owed, booked or not, and has its own forgery | Stricter |
+| The independent check of transfers accepted a payment that was listed only as `read` | It does not. New checks demand that every payment of a transfer that was cut off is owed, booked or not, and that a plain restart succeeds. Each has its forgery | Stricter |
+| `test_a_stopped_job_whose_rollout_is_taken_back_runs_once` relied on a job being known by its content, also under another file name | The runs have names. The rollout is refused, begun with `--kill`, and aborted | The same count of payments |
+
+A second reader (a model) found five of these weaker than they had been: a judge that would have passed if every restart was refused, a rollout that was no longer begun, eight
+ways to wait that were not run as `on-exit`, a stopped payer's list, and no test of straying without a port. All five are mended above.
+
+The last of them showed a limit. A guest that answers and pays within one checkpoint's time counts as having paid for that request, so Keel does not see that its `between-requests` is false.
+
+### Testers' scripts that the rule refuses
+Twelve of 147 scripts for fixed bugs end a payer that they never declare, so they now stop at a refusal. A copy of each was right with one true declaration added, or a run's name.
+
+| The script | Needed | The project's test |
+|---|---|---|
+| A VM is restored with a suffix, pays, and is deleted and pruned. A third cluster's bulk restore must leave its original out | `between-requests` | `test_a_bulk_restore_leaves_out_an_original_whose_renamed_copy_was_pruned`, new |
+| A restore from before a payer's first HTTPS outlet must be held | `between-requests` | `test_a_restore_from_before_the_first_outlet_for_calls_is_held`, new |
+| A host's clock is an hour fast as a VM is first backed up. Its name must later mean its namesake | `between-requests` | `test_a_name_does_not_mean_a_deleted_vm_that_was_created_beside_a_fast_clock`, new |
+| A restore must not start a damaged VM that was once restored | `between-requests` | `test_a_restore_never_touches_an_earlier_copy_that_has_run` |
+| A name passes to another VM while the bucket is down | `between-requests` | `test_a_name_that_passed_on_in_an_outage_never_means_its_deleted_vm` |
+| `vm send` repeats a number in a namesake | `between-requests` | `test_a_chosen_number_runs_in_a_namesake_only_if_the_command_names_it` |
+| A slow clock dates a deletion, and must free no hostname | `between-requests` | `test_a_deletion_that_a_wrong_clock_has_dated_frees_no_hostname` |
+| A call in doubt must not show a replaced secret | `between-requests` | `test_a_call_in_doubt_does_not_show_a_replaced_secret` |
+| A service pays at `SIGTERM`, and allows itself a second | `on-exit` | `test_closing_swaps_are_not_held_back` |
+| A repeated restart and a failover must skip no hold | `on-exit` | `test_a_repeated_restart_and_a_failover_skip_no_hold` |
+| A retried rollout must not bring back a batch that was also copied in | `on-exit` | `Release.ABatchThatWasAlsoCopiedInDoesNotComeAgain` |
+| After `--back`, an unchanged file must not run its job again | `run` | `test_an_earlier_job_runs_again_only_under_a_new_name` |
+
+Four more pass only because a restart or an apply is refused, so each needs a twin that succeeds:
+
+| The script | Its twin |
+|---|---|
+| Restarts of a service that makes transfers in the background | `test_one_that_finishes_its_transfer_at_sigterm_is_restarted` |
+| Restarts of a service that repeats its calls after short timeouts | `test_a_service_with_retries_and_health_checks` |
+| Another operator's umask must not run a job again | `test_modes_folders_and_caches_run_no_job_again` |
+| An apply after an upgrade must not bring back a paid batch | `test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named` |
+
+Two let a count on the owed list stand for any dropped response. `test_a_service_that_always_has_a_swap_open_is_ended_only_when_told` also demands the hold, and an exact count.

@@ -83,7 +83,10 @@ class Upsets(Failures):
 
     def replace_program(self, *options: object) -> None:
         """It may be refused, or find the next program held."""
-        self.exit_code("vm", "restart", self.vm, "--program", PROGRAMS[self.vm], "--timeout", 100, *options)
+        code = self.exit_code("vm", "restart", self.vm, "--program", PROGRAMS[self.vm], "--timeout", 100,
+                              *options)
+        if code == 0 and not options:
+            self.clerk.record.restarted.append(self.vm)
         self.cluster.wait_for_vm(self.vm, lambda vm: vm["state"] == "running" and not vm["restarting"],
                                  timeout=PATIENCE_S)
 

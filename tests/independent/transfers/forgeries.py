@@ -69,6 +69,7 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
         swapped("arrivals", None, replace(arrival, status=BUSY)),
         lines=record.lines + [replace(told, status=BUSY)] * 2)
     yield "booked_or_owed", "a false entry", swapped("owed", None, Line(GO, "owed", "", "new", text="made"))
+    yield "not_all_refused", "a Keel that refuses every restart", replace(record, restarted=[])
     yield "held", "a program that did not wait", swapped("holds", None, (PYTHON, 1))
     yield "harm_caused", "a doubt in spite of keys", swapped("doubts", None, told.reference)
     yield "harm_caused", "a doubt at a ledger that ran on", replace(

@@ -43,7 +43,8 @@ class Judge:
 
     def verdict(self) -> list[str]:
         checks = [self.answers, self.run_once, self.paid_once, self.sent_once, self.told_the_truth,
-                  self.legs_finished, self.booked_or_owed, self.halves_owed, self.held, self.harm_caused]
+                  self.legs_finished, self.booked_or_owed, self.halves_owed, self.held,
+                  self.not_all_refused, self.harm_caused]
         return [f"{check.__name__}: {line}" for check in checks for line in islice(check(), 10)]
 
     def answers(self) -> Iterator[str]:
@@ -142,6 +143,11 @@ class Judge:
             following = [line for line in self.record.lines if line.vm == vm][count:]
             if following and following[0].kind != "started":
                 yield f"{vm} had an owed list, and went on with {following[0]}"
+
+    def not_all_refused(self) -> Iterator[str]:
+        """A program that is safe to end between requests is restarted under load, with no operator's help."""
+        if PYTHON not in self.record.restarted:
+            yield f"no plain restart of {PYTHON} succeeded"
 
     def may_have_cut(self, vm: str, start: float, end: float) -> bool:
         """On a busy machine even a plain restart can run out of time."""

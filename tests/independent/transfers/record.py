@@ -82,4 +82,5 @@ class Record:
     doubts: list[str] = field(default_factory=list)  # From `keel vm calls`.
     not_sent: list[str] = field(default_factory=list)  # Those that the operator resolved so.
     endings: list[Ending] = field(default_factory=list)
+    restarted: list[str] = field(default_factory=list)  # By a plain restart that exited with 0.
     stuck: str = ""
