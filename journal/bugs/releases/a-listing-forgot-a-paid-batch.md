@@ -10,7 +10,17 @@
 [began with no listing](a-second-root-brought-an-unlisted-batch-back.md): a file that a root adds to a folder which has changed must be named with `--overwrite`.
 A gap in the folder is no evidence here, since the partial root may have filled it. Going back also writes spent keys, so it writes the mark first.
 
-**What stays.** If 0.4.0, 0.5.0 or 0.6.0 has laid a root on such a disk since, it has the keys' file, and looks like any other. The order of the hidden folder's entries does not tell, since
-names fill earlier gaps. To refuse on every disk that has had a second root would stop each new batch of every VM.
+**What stays.** If 0.4.0, 0.5.0 or 0.6.0 has laid a root on such a disk since, it has the keys' file, and looks like any other. Disks that the released programs made were compared:
+
+| Histories | What differs in the exported disks |
+|---|---|
+| The same archive, created by 0.3.0 and by 0.4.0 | 12 bytes of 8 MiB, all in the time at which `/tmp` was made: in its inode, and in the listing |
+| A batch paid and a partial root under 0.3.0, against no batch and that root under 0.4.0. Each then has three roots under 0.4.0 | The superblock's fields, the names, their order and the sizes agree, and neither has a spent key. Only inode numbers differ, and the hashes that end the releases' names |
+
+So nothing shows which release made a disk, and the batch leaves no record. Inode numbers prove nothing, since the guest's own files take and free them between any two roots. The hashes
+stand for releases that are no longer kept. A later root with that file is therefore the same request, to an equal disk, as one that brings a new batch.
+
+The narrowest refusal that covers it is for every VM that had a second release before 0.6.0, which its state can show. Each file that a root adds to a changed folder of such a VM would then need `--overwrite`,
+for good. That would stop the new batches and library upgrades of VMs from 0.4.0 and 0.5.0, which have forgotten nothing, and teach their operators to overwrite unseen. It was not built.
 
 **Tests.** `Release.ABatchThatAListingHasForgottenComesAgainOnlyIfItIsNamed`, and its namesake in tests/upgrade/test_old_roots.py.
