@@ -188,7 +188,7 @@ def statuses_with_locks_in_both_vms(c, courier, mib, concurrency, full):  # noqa
             answers = [each.result() for each in sent]
             assert all(one.body == b"0 delivered" or b"no memory" in one.body for one in answers)
             assert [c.vm(vm)["calls_in_doubt"] for vm in ring.vms] == [0, 0]
-            return {one.status for one in answers}
+            return sorted(one.status for one in answers)
         finally:
             for vm in ring.vms:
                 c.keel("vm", "delete", vm, accept_loss=True)
@@ -196,12 +196,14 @@ def statuses_with_locks_in_both_vms(c, courier, mib, concurrency, full):  # noqa
 
 @pytest.mark.parametrize("mib", [1, 130], ids=["small", "half-the-memory"])
 def test_a_call_gets_in_though_requests_wait_for_locks_in_both_vms(c, courier, mib):  # noqa: F811
-    assert statuses_with_locks_in_both_vms(c, courier, mib, concurrency=4, full=7) == {200}
+    assert statuses_with_locks_in_both_vms(c, courier, mib, concurrency=4, full=7) == [200] * 9
 
 
 @pytest.mark.parametrize("mib", [1, 130], ids=["small", "half-the-memory"])
-def test_one_is_refused_if_those_have_all_the_places(c, courier, mib):  # noqa: F811
-    assert statuses_with_locks_in_both_vms(c, courier, mib, concurrency=1, full=4) == {200, 503}
+def test_calls_are_refused_if_those_have_all_the_places(c, courier, mib):  # noqa: F811
+    """Four calls find no place. They are refused in turn, until that has come to the lock holder's."""
+    statuses = statuses_with_locks_in_both_vms(c, courier, mib, concurrency=1, full=4)
+    assert statuses in [[200] * (9 - refused) + [503] * refused for refused in range(1, 5)]
 
 
 def test_a_call_back_passes_more_small_calls_than_may_be_open(c, clerk):  # noqa: F811

@@ -73,7 +73,8 @@ def test_nor_does_one_that_slept_as_its_primary_crashed(start_cluster, root):
 
 @pytest.mark.parametrize("standstill", [stop, nullcontext])
 def test_one_that_goes_by_the_wall_clock_does_as_it_would_for_a_silent_bank(steady_cluster, root, standstill):
-    assert "credited" not in transfer_across(standstill, steady_cluster, root, "time", 0.1)
+    said = transfer_across(standstill, steady_cluster, root, "time", 0.1)
+    assert said.splitlines() == ["the timeout is over, so it is killed", "the worker has ended"]
 
 
 @pytest.mark.parametrize("ways", [

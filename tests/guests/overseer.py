@@ -29,5 +29,6 @@ while (left := deadline - CLOCK()) > 0:
         break
 else:
     os.kill(worker, signal.SIGKILL)
+    print("the timeout is over, so it is killed", flush=True)
 print("the worker has ended", flush=True)
 signal.pause()
