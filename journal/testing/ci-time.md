@@ -111,3 +111,9 @@ These have failed now and then:
 | Starts of etcd's members | [A bug](../bugs/operations/two-members-rejoined-at-once.md), fixed |
 | `test_audit.py` | It took a short copy for a whole one. Mended in 80f0c1d5 |
 | `test_nor_are_quick_ones_after_a_write` | From reading: a read that load delays for 0.4 s passes for a long poll, and Keel then takes the program for idle. The fault is that guess, and not the test |
+
+## A test of the relay failed by chance
+
+`TheDelayBetweenSitesOutlastsFaultsAndSparesWhatStaysInOne` once waited 138 s for a connection. It first holds a datagram for an hour, and then shortens the delay. The relay keeps each link in order
+within a lane, so a connection that the kernel dealt to the datagram's lane waited behind it. That is one run in as many as there are lanes. A new delay between sites now starts the order afresh.
+The test is unchanged, and a new one tries a hundred flows.

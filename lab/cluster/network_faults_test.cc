@@ -111,6 +111,13 @@ TEST_F(NetworkFaultsTest, TheDelayBetweenSitesOutlastsFaultsAndSparesWhatStaysIn
   EXPECT_GE(transfer({{"a", "b"}}, 1), 150ms);
 }
 
+TEST_F(NetworkFaultsTest, ANewDelayBetweenSitesAppliesInEveryLane) {
+  ASSERT_TRUE(network_->separate({{"a", "one"}, {"b", "two"}}, 1h));
+  EXPECT_FALSE(reaches("a", "b"));
+  ASSERT_TRUE(network_->separate({{"a", "one"}, {"b", "two"}}, 1ms));
+  for (int flow = 0; flow < 100; ++flow) ASSERT_TRUE(reaches("a", "b")) << flow;
+}
+
 TEST_F(NetworkFaultsTest, AServerInNoSiteDoesNotPassTheRelay) {
   ASSERT_TRUE(network_->separate({{"a", "one"}, {"b", "two"}}, 1h));
   EXPECT_TRUE(reaches("a", "c"));

@@ -86,6 +86,8 @@ class Relay::Lane {
   Result<> start(const std::string& device);
   void set_delays(std::shared_ptr<const Delays> delays) {
     const std::lock_guard lock(mutex_);
+    // Otherwise a link would keep its old length for as long as this lane held one of its packets.
+    if (delays->between_sites != delays_->between_sites) last_release_.clear();
     delays_ = std::move(delays);
   }
   void add_to(Counts& counts);
@@ -105,12 +107,12 @@ class Relay::Lane {
 
   std::mutex mutex_;
   std::shared_ptr<const Delays> delays_ = std::make_shared<Delays>();
+  std::map<std::pair<in_addr_t, in_addr_t>, Time> last_release_;
 
   // Only the thread uses these.
   size_t next_frame_ = 0;
   std::multimap<Time, std::string> held_;
   size_t held_bytes_ = 0;
-  std::map<std::pair<in_addr_t, in_addr_t>, Time> last_release_;
   std::mt19937_64 random_{std::random_device()()};
   std::jthread thread_;
 };
