@@ -241,10 +241,14 @@ void Operator::restart(const std::string& vm) {
   if (random.chance(0.2)) request.back = random.between(1, 3);
   request.finish_within = random.one_of<Duration>({0ms, 5ms, 1s});
   request.kills = request.id % 2 == 0;
-  // The rest override the rule for ending a program. A simulated guest keeps no books, so it does reconcile.
-  if (request.id % 4 == 1) {
-    request.spares_swaps = true;
-    request.with.program.environment.push_back(fmt::format("{}=1", declared::kReconcilesVariable));
+  // Half meet the rule for ending a program, and the rest override it. A simulated guest keeps no books, so
+  // it does reconcile. It is not always between requests, which its holder must notice.
+  request.spares_swaps = request.id % 2 == 1;
+  Environment& environment = request.with.program.environment;
+  if (request.id % 8 == 1) environment.push_back(fmt::format("{}=1", declared::kReconcilesVariable));
+  if (request.id % 3 != 0) {
+    environment.push_back(fmt::format("{}={}", declared::kSafeToEndVariable,
+                                      request.id % 3 == 1 ? declared::kBetweenRequests : declared::kOnExit));
   }
   if (!fails) request.with.up_after = random.one_of<Duration>({0ms, 2ms, kDefaultUpAfter, kDefaultUpAfter});
   send_restart(vm, request, kIgnore);
@@ -316,7 +320,10 @@ void Operator::revive(const std::string& vm) {
   if (members.size() == 1 && !found->intact(members.front())) return recreate(vm);
   set_running(vm, true);
   const auto status = world_.status(found->record());
-  if (status && status->state == VmState::exited) restart(vm);
+  // A program that has outlasted its grace may never end by itself.
+  if (status &&
+      (status->state == VmState::exited || status->reason.find("--finish-within") != std::string::npos))
+    restart(vm);
   // Its policy may have restarted it.
   if (status && status->held && restarted_.insert(vm).second) acknowledge_whenever_held(vm);
 }

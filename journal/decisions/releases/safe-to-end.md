@@ -75,5 +75,5 @@ A kernel of 0.6.0 or before still takes an exit with 0 for the end of a response
 | `owed_test.cc`: eight tests of idleness, doubt, parking and SIGTERM | `AtEveryEndAnOutcomeIsEitherUnreadOrInTheRing`, `TheRingHasTheLatest...` and `debts_test.cc` | Each old test showed one case in which a read outcome stayed owed. Now every read outcome is kept or counted at every end, and an unclean end lists them all |
 | Its two tests of a write under a hold | The same two, with a full outlet | The same path and the same checks; a hold can no longer be asked for |
 | The simulator's restart scenarios | The same, with a successor that reconciles. `scenarios/ending_test.cc` has the rule itself, through failovers | Their checks are unchanged |
-| The simulator's random restarts | One in four now has no override | The rest go through the hold after each unclean end, which they rarely met before |
+| The simulator's random restarts, which all overrode the checks | Half now meet the rule, with programs of each declaration. The operator repeats a restart that waits | The audits are unchanged, and each unclean end goes through the hold. Only the scenarios judge the verdicts, and the four `end-*` mutations show that they can fail |
 | Its operator looked for holds only in VMs that it had restarted | Also in one that a policy has restarted | Seed 341 exits with a swap open under `always`, which now rightly waits for an operator. Every order must still be answered |

@@ -88,8 +88,10 @@ TEST(Written, AFormIsNotTakenWhileTheOutletIsFullAndItsWriterIsWokenAfterwards) 
 }
 
 TEST(Written, AKnownNumberPassesAFullOutletAndANewOneBehindItDoesNot) {
-  Caller vm({"post-many=1024", "open", "nonblocking", "post-two=2000"});
+  Caller vm({"post-many=1024", "open", "nonblocking", "post-two=2000", "await-input", "read"});
   vm.await("wrote part\n");
+  vm.decide(1);
+  vm.await("200 OK");
   EXPECT_EQ(vm.swaps.size(), 1024);
 }
 
