@@ -407,7 +407,7 @@ paths:
                 type: object
                 properties:
                   vm: {$ref: "#/components/schemas/Name"}
-                  through: {type: integer, description: The id that acknowledges them all}
+                  through: {type: integer, description: "The id that acknowledges them all, and every payment that the running program has made so far"}
                   held: {type: boolean}
                   swaps:
                     type: array

@@ -188,6 +188,17 @@ def test_an_acknowledgement_does_not_cover_the_rest_of_an_open_request(c, root):
         acknowledge(c, "till")
         assert till.refusal() == "swaps_owed"
         assert till.refusal("--finish-within", 0) == "held"
+    check_held_for_the_debit(c, till)
+
+
+def test_to_tidy_the_list_as_it_suggests_does_not_answer_for_the_running_program(c, root):
+    till = amid(c, root, "/now", *WAITS, *ON_EXIT)
+    succeeds(till.restart())
+    till.ask("/later?1h")
+    wait_for(lambda: till.console().count("debited") == 2, "the second debit")
+    succeeds(keel(c, *re.search("`keel (vm swaps [^`]*)`", keel(c, "vm", "swaps", "till").stdout)[1].split()))
+    assert c.keel("vm", "swaps", "till")["swaps"] == []
+    assert c.vm("till")["has_paid"]
 
 
 def test_a_successor_that_reconciles_is_shown_what_was_read(c, root):

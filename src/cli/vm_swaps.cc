@@ -38,7 +38,9 @@ std::vector<std::string> row_of(const Json& swap) {
 
 std::string list_text(const Json& list, bool acknowledged) {
   const std::string vm = word(list.at("vm"));
-  const std::string hint = fmt::format("`keel vm swaps {} --acknowledge {}`", vm, word(list.at("through")));
+  // `through` also covers what the running program has read, which no row shows.
+  const Json& last = list.at("swaps").empty() ? list.at("through") : list.at("swaps").back().at("id");
+  const std::string hint = fmt::format("`keel vm swaps {} --acknowledge {}`", vm, word(last));
   if (list.at("swaps").empty()) {
     return fmt::format("{} has no swap that waits to be acknowledged{}\n", vm,
                        acknowledged || list.at("through") == 0
@@ -55,6 +57,8 @@ std::string list_text(const Json& list, bool acknowledged) {
         "Those marked `read` were given to a program that has ended, and Keel cannot see whether it recorded "
         "them. Nothing waits for them\n";
   }
+  if (list.at("swaps").back().at("program") == "present")
+    text += "The id of one marked `present` also answers for all that the running program paid before it\n";
   if (std::ranges::all_of(list.at("swaps"), is_read))
     return fmt::format("{}{} takes them off the list\n", text, hint);
   return fmt::format(

@@ -60,7 +60,7 @@ or is undeclared with a call open, since that may have work in its memory that n
 - **"Serials count payments."** A write that waited for room took a serial at each try, so 1,500 swaps were listed as 3,001. A serial that was never used is now given back, and the count is capped by the streams' counters.
 - **"The list can drop its oldest."** Once a crash lists all that was read, one busy successor pushed an earlier unread payment into the count. Those that were read now give way first.
 - **"A request that has a reply is finished."** Keel's own `too-large` ends one while its handler runs on, so it sets stray. An exit with 0 ended a response without a length, so the kernel now abandons such a request if it was open at a payment.
-- **"The latest id answers for everything."** It cannot for the credit that an open request has yet to make. And calls that are no payments take serials, so a poller's latest id was always out of date: the first id shown after the last payment now counts.
+- **"The latest id answers for everything."** It cannot for the credit that an open request has yet to make, so until that request ends it covers nothing of that program. The list's own hint gave it even when only an earlier program's rows were shown. And calls that are no payments take serials, so a poller's latest id was always out of date: the first id shown after the last payment now counts.
 - **"A successor can read the list in pages."** With read entries on it there were usually two, and a debit on one with its credit on the next looked like half a transfer. It now comes whole.
 - **"The restart's phase shows a SIGTERM."** A later restart can take its place and be lost in a failover, so the account records it.
 - **"A clean end leaves no entries."** I asserted it, and the daemon died at the first clean end of a program without a port, whose one counting entry is always there.

@@ -227,13 +227,16 @@ TEST_F(Restart, AFailureDoesNotRerunAProgramThatHadEnded) {
   const Environment as_worker = holder().node().program(id).value().value().environment;
   Environment undeclared = as_worker;
   declared::remove_all(undeclared);
-  holder().run([&] { holder().node().declare(id, as_worker, undeclared, [](const Result<>&) {}); });
+  holder().run([&] {
+    holder().node().declare(id, as_worker, undeclared,
+                            [](const Result<>& done) { EXPECT_TRUE(done) << done.error().message; });
+  });
   clients.excuse("vm");
   clients.send("vm", {.kind = Order::Kind::exit});
   wait(1s);
   EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 3, .crashes = Crashes::after_rehearsal})));
   wait(1s);
-  EXPECT_EQ(status().exit, GuestExit{.code = 7});
+  EXPECT_EQ(status().exit, GuestExit{.code = 7}) << status().reason;
   EXPECT_EQ(releases().current->number, 1);
 }
 

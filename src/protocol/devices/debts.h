@@ -75,13 +75,16 @@ class Debts {
   bool has_open_swaps() const;
   bool has_open_swaps_at(const std::string& outlet) const;
   bool seems_owed(const Owing& owing) const;  // By the newest alone. Only `report` is sure of the rest.
+  // Whether the request may have been open at a payment.
+  bool is_paying(uint64_t ticket) const { return ticket <= last_paying_ticket_; }
+  bool is_amid_request() const { return has_open_request_through(last_paying_ticket_); }
   Stray& stray() { return stray_; }
   const Stray& stray() const { return stray_; }
   bool awaits_collection() const;
   bool holds_program() const;
   bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
   void note_running();
-  void note_payment() { covers_all_.reset(); }
+  void note_payment();
   void note_sigterm();
   bool had_sigterm() const { return account_.had_sigterm; }
 
@@ -107,9 +110,9 @@ class Debts {
   bool is_listed(uint64_t id, bool consumed) const;
   // An operator is given this `through` of the report for `owing`.
   void note_shown(uint64_t through, const Owing& owing);
-  // No id may be above that. Nobody can answer for the rest of a transfer that is under way, so a program
-  // that is `amid_request` has still paid afterwards.
-  void acknowledge(const Acknowledgement& seen, const Owing& owing, bool amid_request = false);
+  // No id may be above that. Nobody can answer for the rest of a transfer that is under way. So `through`
+  // covers nothing of the present program's while a request is open that was so at one of those payments.
+  void acknowledge(const Acknowledgement& seen, const Owing& owing);
   // A program answers only for the ones before it, and is not shown `read` entries.
   void acknowledge_inherited(uint64_t through) { acknowledge_owed(std::min(through, account_.base)); }
 
@@ -125,6 +128,8 @@ class Debts {
   uint64_t last_id(const Owing& owing) const;
   bool is_seen_to(uint64_t id) const { return std::ranges::count(account_.seen_to, id) > 0; }
   void close_account();
+  uint64_t last_open_ticket() const { return state().open.empty() ? 0 : state().open.rbegin()->first; }
+  bool has_open_request_through(uint64_t ticket) const;
   SwapVerdict verdict_now(const Debt& debt) const;
   void merge_repeats(std::vector<Debt>& debts) const;
   std::vector<Debt> of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const;
@@ -150,6 +155,8 @@ class Debts {
   uint64_t edition_ = 0;
   // An id that was shown after the latest payment. Calls that are no payments may have taken later ones.
   std::optional<uint64_t> covers_all_;
+  uint64_t last_paying_ticket_ = 0;
+  std::map<uint64_t, uint64_t> tickets_when_shown_;  // What that was, for the latest ids that were shown.
 };
 
 }  // namespace keel

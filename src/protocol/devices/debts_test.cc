@@ -14,18 +14,20 @@ using testing::Pair;
 class DebtsTest : public testing::Test {
  protected:
   // A swap whose outcome the program has read. `owing` follows as a kernel's would.
-  void pay() {
+  void pay(bool answers = true) {
     const uint64_t serial = ++owing.last;
+    journal.record(device::Taken{++ticket, {"client", serial}});
     debts.note_payment();
+    if (answers) journal.record(device::Replied{ticket, "paid"});
     journal.record(device::Issued{{"key", std::nullopt, "value"}});
     journal.record(device::Learned{journal.state().stream(kDefaultOutlet).issued()});
     owing.list->consumed.push_back({.serial = serial, .number = serial, .verdict = SwapVerdict::made});
   }
 
   // As a holder does, which makes a report first.
-  void acknowledge(uint64_t through, const Owing& word, bool amid_request = false) {
+  void acknowledge(uint64_t through, const Owing& word) {
     debts.note_shown(debts.report(word, {}).through, word);
-    debts.acknowledge({through}, word, amid_request);
+    debts.acknowledge({through}, word);
   }
 
   void end(const Owing& word, bool is_clean) {
@@ -46,6 +48,7 @@ class DebtsTest : public testing::Test {
     return all;
   }
 
+  uint64_t ticket = 0;
   Journal journal;
   Debts debts{journal};
   Owing owing{.known = true, .keeps_read = true, .list = OwedList{}};
@@ -161,12 +164,20 @@ TEST_F(DebtsTest, CallsThatAreNoPaymentsDoNotOutdateAnId) {
 }
 
 TEST_F(DebtsTest, NobodyCanAnswerForATransferThatIsUnderWay) {
-  pay();
-  acknowledge(1, owing, true);
+  pay(false);
+  acknowledge(1, owing);
   EXPECT_TRUE(debts.has_paid());
   end(owing, false);
-  load();
-  EXPECT_TRUE(debts.holds_program());
+  EXPECT_THAT(listed(), ElementsAre(Pair(1, 0)));
+}
+
+TEST_F(DebtsTest, ARequestThatCameLaterDoesNotKeepAnIdFromCounting) {
+  pay();
+  debts.note_shown(1, owing);
+  pay(false);
+  acknowledge(1, owing);
+  end(owing, false);
+  EXPECT_THAT(listed(), ElementsAre(Pair(2, 0)));
 }
 
 TEST_F(DebtsTest, EntriesCanBeAcknowledgedOneByOne) {

@@ -190,15 +190,12 @@ class Primary {
   void answer_inquiries(const Owing& owing);
 
   // primary_ending.cc
-  uint64_t last_open_ticket() const;
-  bool is_amid_request() const;
   EndFacts end_facts() const;
   EndVerdict foresee_end() const;  // Of a guest that is running, so the next instant may differ.
   std::optional<EndVerdict> judge_end_at_rest();  // Nothing until its kernel's list has been read.
   // These two are for after such a verdict.
   DebtReport report_at_rest() const;
   std::string command_to_acknowledge();
-  void note_payment();
 
   // primary_console.cc
   Console& console();
@@ -287,7 +284,6 @@ class Primary {
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   std::optional<Deletion> deletion_;
-  uint64_t last_paying_ticket_ = 0;          // No later request that is open was so at any payment.
   std::optional<Time> callee_silent_since_;  // While one of those two keeps requests waiting.
   bool handing_over_ = false;
   Policy policy_;

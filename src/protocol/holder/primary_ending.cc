@@ -3,16 +3,6 @@
 
 namespace keel {
 
-uint64_t Primary::last_open_ticket() const {
-  const auto& open = journal_.state().open;
-  return open.empty() ? 0 : open.rbegin()->first;
-}
-
-bool Primary::is_amid_request() const {
-  const auto& open = journal_.state().open;
-  return !open.empty() && open.begin()->first <= last_paying_ticket_;
-}
-
 // A program without a port has read each outcome that it has taken. A service's kernel adds its own word.
 EndFacts Primary::end_facts() const {
   const DeviceState& state = journal_.state();
@@ -26,7 +16,7 @@ EndFacts Primary::end_facts() const {
           .had_sigterm =
               debts_.had_sigterm() || in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging),
           .has_unread = !serves_http() && debts_.has_open_swaps(),
-          .amid_request = is_amid_request(),
+          .amid_request = debts_.is_amid_request(),
           .is_stray = debts_.stray().is_set()};
 }
 
@@ -59,13 +49,6 @@ std::string Primary::command_to_acknowledge() {
   const uint64_t through = report_at_rest().through;
   debts_.note_shown(through, owing_.value_or(Owing{}));
   return fmt::format("`keel vm swaps {} --acknowledge {}`", local_.meta().name, through);
-}
-
-// A runner does not say in which order an epoch's requests came and went, so all of them count as open.
-void Primary::note_payment() {
-  debts_.note_payment();
-  if (journal_.state().open.empty()) debts_.stray().set();
-  last_paying_ticket_ = last_open_ticket();
 }
 
 }  // namespace keel

@@ -68,7 +68,6 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     inbox_.imported();
     open_used_numbers();
     debts_.recall();
-    last_paying_ticket_ = last_open_ticket();
     calls_->resume_after_loss(true);
     if (lineage::is_drill(journal_.state())) journal_.record(call_hold::as_event(false));
     // Nobody has asked for the copy's program to be ended, and that would run it as soon as it was accepted.
