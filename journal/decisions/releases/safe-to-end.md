@@ -60,7 +60,7 @@ or is undeclared with a call open, since that may have work in its memory that n
 - **"Serials count payments."** A write that waited for room took a serial at each try, so 1,500 swaps were listed as 3,001. A serial that was never used is now given back, and the count is capped by the streams' counters.
 - **"The list can drop its oldest."** Once a crash lists all that was read, one busy successor pushed an earlier unread payment into the count. Those that were read now give way first.
 - **"A request that has a reply is finished."** Keel's own `too-large` ends one while its handler runs on, so it sets stray. An exit with 0 ended a response without a length, so the kernel now abandons such a request if it was open at a payment.
-- **"The latest id answers for everything."** It cannot for the credit that an open request has yet to make. And calls that are no payments take serials, so a poller's latest id was always out of date: the first id shown after the last payment now counts.
+- **"The latest id answers for everything."** It cannot for the credit that an open request has yet to make, so until that request ends it covers nothing of that program. The list's own hint gave it even when only an earlier program's rows were shown. And calls that are no payments take serials, so a poller's latest id was always out of date: the first id shown after the last payment now counts.
 - **"A successor can read the list in pages."** With read entries on it there were usually two, and a debit on one with its credit on the next looked like half a transfer. It now comes whole.
 - **"The restart's phase shows a SIGTERM."** A later restart can take its place and be lost in a failover, so the account records it.
 - **"A clean end leaves no entries."** I asserted it, and the daemon died at the first clean end of a program without a port, whose one counting entry is always there.
@@ -75,5 +75,5 @@ A kernel of 0.6.0 or before still takes an exit with 0 for the end of a response
 | `owed_test.cc`: eight tests of idleness, doubt, parking and SIGTERM | `AtEveryEndAnOutcomeIsEitherUnreadOrInTheRing`, `TheRingHasTheLatest...` and `debts_test.cc` | Each old test showed one case in which a read outcome stayed owed. Now every read outcome is kept or counted at every end, and an unclean end lists them all |
 | Its two tests of a write under a hold | The same two, with a full outlet | The same path and the same checks; a hold can no longer be asked for |
 | The simulator's restart scenarios | The same, with a successor that reconciles. `scenarios/ending_test.cc` has the rule itself, through failovers | Their checks are unchanged |
-| The simulator's random restarts | One in four now has no override | The rest go through the hold after each unclean end, which they rarely met before |
+| The simulator's random restarts, which all overrode the checks | Half now meet the rule, with programs of each declaration. The operator repeats a restart that waits | The audits are unchanged, and each unclean end goes through the hold. Only the scenarios judge the verdicts, and the four `end-*` mutations show that they can fail |
 | Its operator looked for holds only in VMs that it had restarted | Also in one that a policy has restarted | Seed 341 exits with a swap open under `always`, which now rightly waits for an operator. Every order must still be answered |
