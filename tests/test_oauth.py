@@ -92,6 +92,12 @@ def test_a_call_that_may_have_run_waits_for_a_token_that_works(relay, bank):
     assert (relay.call(place).verdict, len(place.arrivals)) == ((201,), 6)
 
 
+def test_a_token_response_that_never_comes_stops_no_payment(relay, bank):
+    bank.scripts["/v1/token"] = [gate := Gate(BREAK)]
+    assert (relay.call("/plain/pay").verdict, len(bank.token_requests)) == ((201,), 2)
+    gate.open()
+
+
 def test_a_path_that_always_gives_401_stops_no_payments(relay, bank):
     bank.scripts["/v1/token"] = [bank.give_token] * 4 + [response(429, b"{}", "Retry-After: 30")]
     place = relay.place(*[response(401)] * 99)

@@ -133,6 +133,7 @@ TEST_F(ConfigTest, AnOutletsCredentialsAreReadStrictlyAndWrittenBack) {
            {"repeatable = 'POST /search'", "repeatable"},
            {"renewed_headers = ['A']", "idempotency_header"},
            {keyed + "renewed_headers = ['k']", "renewed_headers"},
+           {keyed + "renewed_headers = ['A']\nvarying_headers = ['B']", "cannot go with"},
            {"oauth = true", "oauth"},
            {oauth + "scope = 'a' }", "oauth.secret_file"},
            {oauth + "secret = 'hunter2' }", "oauth.secret"},

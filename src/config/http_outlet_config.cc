@@ -123,9 +123,13 @@ CallTerms read_terms(const TomlTable& in) {
     in.reject("varying_headers", "must be names of headers");
   if (in.has("renewed_headers") && terms.key_header.empty())
     in.reject("renewed_headers", "is about resends, which need idempotency_header. Use varying_headers");
+  // Resends take all of a retry's headers, so none that may differ can name another account.
+  if (!terms.renewed_headers.empty() && !terms.varying_headers.empty())
+    in.reject("renewed_headers",
+              "cannot go with varying_headers. Move those here, if none can name another account");
   for (const std::string& name : terms.renewed_headers) {
     if (!may_be_set(name) || CallField{name}.is(terms.key_header))
-      in.reject("renewed_headers", "must be names of headers that carry credentials");
+      in.reject("renewed_headers", "must be names of headers that a program sets, other than its key");
   }
   return terms;
 }

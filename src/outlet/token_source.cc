@@ -5,6 +5,7 @@
 namespace keel {
 namespace {
 
+constexpr Duration kFirstPatience = 2s;
 constexpr Duration kLongestMargin = 30s;
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 30s;
@@ -15,7 +16,8 @@ TokenSource::TokenSource(const Executor& executor, const HttpsService& service, 
     : executor_(executor),
       request_(service.token_request),
       server_(service.token_server->config.authority),
-      pool_(executor, service.token_server, std::move(source)) {}
+      pool_(executor, service.token_server, std::move(source)),
+      next_request_(executor) {}
 
 // Many calls may be refused with one token, and the later of them must not drop its successor.
 void TokenSource::replace(const AccessToken& refused, Callback<AccessToken> done) {
@@ -26,7 +28,7 @@ void TokenSource::replace(const AccessToken& refused, Callback<AccessToken> done
 void TokenSource::await(Waiter waiter) {
   const Time now = steady_now();
   const bool has_one = token_ && now < token_->expires && !was_refused_;
-  if ((!has_one || now >= token_->renew_at) && !is_fetching_ && now >= failure_ends_) fetch();
+  if ((!has_one || now >= token_->renew_at) && !is_fetching_ && now >= failure_ends_) fetch(kFirstPatience);
   !has_one&& is_fetching_ ? waiting_.push_back(std::move(waiter)) : answer(waiter, now);
 }
 
@@ -35,8 +37,10 @@ void TokenSource::answer(const Waiter& waiter, Time now) const {
   will_do ? waiter.done(*token_) : waiter.done(tl::unexpected(failure_));
 }
 
-void TokenSource::fetch() {
+// One request that hangs must not hold up all the calls, so others join it, and the first to end counts.
+void TokenSource::fetch(Duration patience) {
   is_fetching_ = true;
+  next_request_.after(patience, [this, patience] { fetch(2 * patience); });
   const auto taken =
       life_.guard([this, asked_at = steady_now()](const Attempt& attempt) { take(attempt, asked_at); });
   pool_.send(request_, Permit::always(), [executor = executor_, taken](Attempt attempt) {
@@ -46,6 +50,8 @@ void TokenSource::fetch() {
 
 void TokenSource::take(const Attempt& attempt, Time asked_at) {
   is_fetching_ = false;
+  next_request_.cancel();
+  life_.renew();
   const Time now = steady_now();
   const Result<AccessToken> token =
       read_grant(attempt).and_then([&](const Grant& grant) -> Result<AccessToken> {

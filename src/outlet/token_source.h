@@ -29,13 +29,14 @@ class TokenSource {
 
   void await(Waiter waiter);
   void answer(const Waiter& waiter, Time now) const;
-  void fetch();
+  void fetch(Duration patience);
   void take(const Attempt& attempt, Time asked_at);
 
   const Executor executor_;
   const CallRequest request_;
   const std::string server_;
   HttpsPool pool_;
+  Timer next_request_;
   std::optional<AccessToken> token_;
   bool was_refused_ = false;  // That one.
   bool is_fetching_ = false;

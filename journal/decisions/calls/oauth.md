@@ -40,7 +40,10 @@ Reading for that rule found the same danger in fetching a dropped response, whic
 If the first call was refused and nobody read that, a retry with other headers is sent. Otherwise one unread 401 would have blocked its key until an operator came.
 
 409 `already-made` stays, for a retry that is the same call and whose response is gone. It is documented, and programs that follow the manual rely on it.
-At an outlet that lets credentials differ, it is 504. Taking a retry's headers needs the same account too: at first a renewed token brought another `X-Api-Key` along.
+At an outlet that lets credentials differ, it is 504.
+
+An outlet cannot have both `renewed_headers` and `varying_headers`. At first a renewed token brought another account's `X-Api-Key` along. Renewing only if the varying
+headers were equal then meant never, for one that is new at each try.
 
 ## The host's tokens
 
@@ -53,10 +56,11 @@ for a connection to the bank, and without one the call waits as before.
 A failed token request stands for a second, so that a wrong secret is not tried at the rate of the payments. At first that held for a failure to connect too, and calls that had waited through an
 outage got 503 in the second after its end. A test found it.
 
-The tester found three more faults in the first version.
+The tester found four more faults in the first version.
 
 - To spare a token request, a call whose permit had run out went straight to the pool. But a lease can return during the dial, and the call would then have left without the host's token. Found by reading, and 40 freezes did not hit it.
 - A path that always gave 401 dropped two good tokens at each call: 21 token requests in 0.44 s, then 429, and 503 for every payment. The second token is now kept, and so is the first until a new one comes.
+- One token response that never came held all calls for `timeout_s`. A shorter timeout would shut out a slow server, so further requests now go beside it, after 2 s, 6 s and so on.
 - A reload forgot which tokens to hide.
 
 ## Giving up

@@ -101,18 +101,6 @@ TEST_F(RenewingTokens, ResendsKeepTheFirstCredentialsIfTheyOnlyVary) {
   EXPECT_THAT(last_fields(), Contains(CallField{"Authorization", "Bearer old"}));
 }
 
-TEST_F(RenewingTokens, NorDoTheyTakeATokenThatComesWithAnotherVaryingHeader) {
-  receiver.keyed_terms.renewed_headers = {"Authorization"};
-  receiver.keyed_terms.varying_headers = {"Account"};
-  pay_in_an_outage();
-  world.habits.call_headers = "Authorization:Bearer new\nAccount:another\n";
-  const uint32_t retry = call(kKeyed);
-  wait(1s);
-  receiver.turns_away = 0;
-  EXPECT_EQ(told(retry), kPaid);
-  EXPECT_THAT(last_fields(), Contains(CallField{"Authorization", "Bearer old"}));
-}
-
 TEST_F(RenewingTokens, A401ToThoseIsInDoubtAtOnce) {
   EXPECT_EQ(told(pay_in_an_outage(kUnauthorized), 1s), kInDoubt);
   EXPECT_THAT(listed().at(0).why, AllOf(HasSubstr("401"), HasSubstr("renewed_headers")));

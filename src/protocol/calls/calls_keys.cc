@@ -146,7 +146,6 @@ void Calls::renew(const Call& first, const CallRequest& retry, const std::string
   const CallTerms& terms = terms_of(first.outlet);
   const auto open = open_.find(first.id);
   if (terms.renewed_headers.empty() || open == open_.end() || open->second.state == Open::State::answered ||
-      !has_same_account(first.print, retry, terms) ||
       !renews(parse_call(book_.request(first.id)).value_or(retry), retry, terms))
     return;
   book_.put(first, text, std::nullopt);
