@@ -19,3 +19,9 @@ It sent these to their authors:
 | `test_a_worker_is_kept_between_its_swaps_even_once_stopped_and_moved` | Any undeclared payer is kept, whatever it is doing |
 | `Written.AKnownNumberPassesAFullOutletAndANewOneBehindItDoesNot` | It no longer read the known number's outcome |
 | `test_going_back_does_not_kill_the_job_that_the_rollout_started` | Its job no longer paid |
+
+It then read the mends of its five finds in the end-to-end tests, and each of the twelve refused scripts beside the test that stands for it. None was weaker in what it demands.
+The batch that was also copied in is tested on the store of releases, and not through a rollout.
+
+One guess was wrong. `test_a_name_does_not_mean_a_deleted_vm_that_was_created_beside_a_fast_clock` does not make sure that the fast host sends a backup, so the reader
+had it wait for that. It waited in vain for two minutes, because Keel passes over a host whose clock is ahead. The change was dropped. Six VMs give a wrong choice its chance.
