@@ -98,6 +98,16 @@ def test_a_token_response_that_never_comes_stops_no_payment(relay, bank):
     gate.open()
 
 
+def test_a_slow_server_may_refuse_a_second_request_meanwhile(relay, bank):
+    def slowly(request):
+        wait_for(lambda: len(bank.token_requests) == 2, "the second request")
+        time.sleep(0.5)
+        return bank.give_token(request)
+
+    bank.scripts["/v1/token"] = [slowly, response(429)]
+    assert (relay.call("/plain/pay").verdict, len(bank.token_requests)) == ((201,), 2)
+
+
 def test_a_path_that_always_gives_401_stops_no_payments(relay, bank):
     bank.scripts["/v1/token"] = [bank.give_token] * 4 + [response(429, b"{}", "Retry-After: 30")]
     place = relay.place(*[response(401)] * 99)

@@ -28,8 +28,9 @@ void TokenSource::replace(const AccessToken& refused, Callback<AccessToken> done
 void TokenSource::await(Waiter waiter) {
   const Time now = steady_now();
   const bool has_one = token_ && now < token_->expires && !was_refused_;
-  if ((!has_one || now >= token_->renew_at) && !is_fetching_ && now >= failure_ends_) fetch(kFirstPatience);
-  !has_one&& is_fetching_ ? waiting_.push_back(std::move(waiter)) : answer(waiter, now);
+  if ((!has_one || now >= token_->renew_at) && requests_out_ == 0 && now >= failure_ends_)
+    fetch(kFirstPatience);
+  !has_one&& requests_out_ > 0 ? waiting_.push_back(std::move(waiter)) : answer(waiter, now);
 }
 
 void TokenSource::answer(const Waiter& waiter, Time now) const {
@@ -37,9 +38,9 @@ void TokenSource::answer(const Waiter& waiter, Time now) const {
   will_do ? waiter.done(*token_) : waiter.done(tl::unexpected(failure_));
 }
 
-// One request that hangs must not hold up all the calls, so others join it, and the first to end counts.
+// One request that hangs must not hold up all the calls, so others join it, and the first token counts.
 void TokenSource::fetch(Duration patience) {
-  is_fetching_ = true;
+  ++requests_out_;
   next_request_.after(patience, [this, patience] { fetch(2 * patience); });
   const auto taken =
       life_.guard([this, asked_at = steady_now()](const Attempt& attempt) { take(attempt, asked_at); });
@@ -49,9 +50,7 @@ void TokenSource::fetch(Duration patience) {
 }
 
 void TokenSource::take(const Attempt& attempt, Time asked_at) {
-  is_fetching_ = false;
   next_request_.cancel();
-  life_.renew();
   const Time now = steady_now();
   const Result<AccessToken> token =
       read_grant(attempt).and_then([&](const Grant& grant) -> Result<AccessToken> {
@@ -60,6 +59,10 @@ void TokenSource::take(const Attempt& attempt, Time asked_at) {
         if (now >= expires) return fail(Errc::unavailable, "its token may have expired before it came");
         return AccessToken{grant.token, asked_at + *grant.lifetime / 2, expires};
       });
+  // A slow server may have refused this one only because it is still working on another.
+  if (--requests_out_ > 0 && !token) return;
+  requests_out_ = 0;
+  life_.renew();
   if (token) {
     token_ = *token;
     was_refused_ = false;

@@ -39,7 +39,7 @@ class TokenSource {
   Timer next_request_;
   std::optional<AccessToken> token_;
   bool was_refused_ = false;  // That one.
-  bool is_fetching_ = false;
+  size_t requests_out_ = 0;
   std::vector<Waiter> waiting_;
   // A server may lock out a client that keeps failing, so a failure that it has seen stands for a while.
   Error failure_;

@@ -60,7 +60,7 @@ The tester found four more faults in the first version.
 
 - To spare a token request, a call whose permit had run out went straight to the pool. But a lease can return during the dial, and the call would then have left without the host's token. Found by reading, and 40 freezes did not hit it.
 - A path that always gave 401 dropped two good tokens at each call: 21 token requests in 0.44 s, then 429, and 503 for every payment. The second token is now kept, and so is the first until a new one comes.
-- One token response that never came held all calls for `timeout_s`. A shorter timeout would shut out a slow server, so further requests now go beside it, after 2 s, 6 s and so on.
+- One token response that never came held all calls for `timeout_s`. A shorter timeout would shut out a slow server, so further requests now go beside it, after 2 s, 6 s and so on. When the first of them to end counted, a 429 to the second threw away the token that came a second later. So a failure counts only once none is out.
 - A reload forgot which tokens to hide.
 
 ## Giving up
