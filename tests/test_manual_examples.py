@@ -104,9 +104,15 @@ def test_guests(local, tmp_path):
 
 
 def test_restarts(local, tmp_path):
-    restart, owed, job = guide("restarts")
+    restart, owed = guide("restarts")
     local(restart, owed.splitlines()[0])
     assert "TZ" not in show(local, "teller")["program"]["env"]
+    local("keel vm set teller --safe-to-end none", *guide("ending"))
+    assert show(local, "teller")["program"]["safe_to_end"] == "between-requests"
+
+
+def test_jobs(local, tmp_path):
+    job = guide("jobs")[0]
     (tmp_path / "pay.c").write_text('#include <stdio.h>\n#include <stdlib.h>\n'
                                     'int main(void) { printf("paid %s\\n", getenv("KEEL_RUN")); }\n')
     output = local("cc -static pay.c -o pay", job, job.splitlines()[-1], "keel vm logs payroll")
@@ -117,9 +123,11 @@ def test_files_and_logs(local, tmp_path):
     local("examples/python/make-root root", "mkdir -p root/app update/app",
           "mv root/settle.py root/app/service.py", "tar -C root -cf root.tar .",
           "(cat root/app/service.py; echo '# newer') > update/app/service.py", "echo EUR,1.1 > rates.csv")
-    assert "EUR,1.1\n" in local(*guide("files"), operations("logs")[0].splitlines()[0])
+    create, releases, *rest = guide("files")
+    local(create, releases, "keel vm cp shop:/app/service.py - | cmp - examples/python/settle.py")
+    assert "EUR,1.1\n" in local(*rest, operations("logs")[0].splitlines()[0])
     for folder in ("app", "app-copy"):
-        local(f"cmp {folder}/service.py examples/python/settle.py")
+        local(f"cmp {folder}/service.py update/app/service.py")  # It has gone back to that release.
     local("rm -r root root.tar backup")
 
 
