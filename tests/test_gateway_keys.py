@@ -116,6 +116,28 @@ def test_a_refusal_says_that_a_key_has_not_run_only_if_its_vm_found_it_unused(we
     assert refusals() == [(404, "not-exposed", True), (404, "not-exposed", False)]
 
 
+@pytest.mark.parametrize("heir", ["copy", "stranger"])
+def test_nor_does_a_vm_that_lacks_some_of_its_hostnames_keys(web, start, tmp_path, heir):
+    c = web.cluster
+    c.keel("vm", "export", web.name, tmp_path / "export")
+    assert web.ask(headers=key("late")).status == 200
+    if heir == "copy":
+        c.keel("vm", "import", name := f"{web.name}-copy", tmp_path / "export")
+        # Under a new hostname, only the VM can know that it has missed something.
+        hostname, options = f"{name}.example", []
+    else:
+        name, hostname, options = start(c).name, web.hostname, ["--accept-repeats"]
+        c.keel("vm", "stop", name)
+        c.keel("vm", "delete", web.name)
+    c.keel("vm", "expose", name, hostname, *options)
+
+    def refused():
+        answer = ask(c, hostname, "/", None, key("late"))
+        return answer.status == 503 and refusal(answer)
+
+    assert [wait_for(refused, "the route") for _ in range(2)] == [(503, "unavailable", True)] * 2
+
+
 def test_an_upload_is_repeated_with_a_new_boundary(web, tmp_path):
     def upload(host, amount):
         (tmp_path / "batch.csv").write_text(f"north,{amount}\n")
@@ -154,7 +176,7 @@ def test_a_full_room_refuses_new_keys_and_forgets_none(steady_cluster, start):
         return web.ask(f"/?tag={number}&size={MIB // 2}", None, key(str(number)))
 
     taken = next(number for number in range(64) if send(number).status != 200)
-    assert taken > 0 and refusal(send(taken)) == (503, "keys-full", False)
+    assert taken > 0 and refusal(send(taken)) == (503, "keys-full", True)
     assert {len(send(number).body) for number in range(taken)} == {MIB // 2}
     assert web.runs() == {str(number): 1 for number in range(taken)}
     steady_cluster.keel("vm", "grow", web.name, "--key-room", 64)

@@ -69,7 +69,7 @@ def test_a_stranger_with_many_names_fills_the_room_but_repeats_nothing(steady_cl
     before = pay("before")
     for number in range(48):
         web.ask(f"/?tag=stranger&size={MIB}", None, key(str(number), Authorization=f"Bearer {number}"))
-    assert refusal(pay("after")) == (503, "keys-full", False)
+    assert refusal(pay("after")) == (503, "keys-full", True)
     assert (pay("before").status, pay("before").body) == (200, before.body)
     runs = web.runs()
     assert runs["before"] == 1 and "after" not in runs

@@ -116,6 +116,7 @@ std::string encode(const Exposure& exposure) {
                 {"longest_lifetime_s", exposure.longest_lifetime_s},
                 {"vm_deleted_ns", exposure.vm_deleted_ns},
                 {"changed_ns", exposure.changed_ns}});
+  if (exposure.has_lost_keys) known["has_lost_keys"] = true;
   return stored_json::join(known, stored_json::from_unknown(exposure.unknown));
 }
 
@@ -136,6 +137,7 @@ Result<Exposure> decode_exposure(std::string_view text) try {
                     .vm_deleted_ns = take(in, "vm_deleted_ns"),
                     .changed_ns = take(in, "changed_ns")};
   exposure.had_old_default = exposure.terms.no_effect_statuses.empty() && !stored_statuses.empty();
+  exposure.has_lost_keys = stored_json::take_or(in, "has_lost_keys", false);
   exposure.unknown = stored_json::to_unknown(in);
   return exposure;
 } catch (const std::exception& error) {
@@ -146,6 +148,7 @@ Result<Exposure> succeed(const std::optional<Exposure>& last, Exposure wanted, b
                          Duration deleted_for) {
   wanted.longest_lifetime_s = wanted.terms.key_lifetime_s;
   if (!last) return wanted;
+  wanted.has_lost_keys = last->has_lost_keys;
   if (last->vm_id == wanted.vm_id) {
     wanted.longest_lifetime_s = std::max(wanted.longest_lifetime_s, last->longest_lifetime_s);
     wanted.unknown = last->unknown;
@@ -157,7 +160,9 @@ Result<Exposure> succeed(const std::optional<Exposure>& last, Exposure wanted, b
   }
   // While that VM exists, a host that is cut from the lease store may still be bringing it new keys.
   const Duration wait = std::chrono::seconds(last->longest_lifetime_s) - deleted_for;
-  if (accepts_repeats || (last->vm_deleted_ns != 0 && wait <= Duration{})) return wanted;
+  if (last->vm_deleted_ns != 0 && wait <= Duration{}) return wanted;
+  wanted.has_lost_keys = true;
+  if (accepts_repeats) return wanted;
   const std::string way_out = last->vm_deleted_ns == 0
                                   ? fmt::format("Delete that VM and wait {} s", last->longest_lifetime_s)
                                   : fmt::format("Wait {} s", wait / 1s + 1);

@@ -33,6 +33,7 @@ struct Exposure {
   int64_t vm_deleted_ns = 0;        // When the VM was deleted, by some host's date, or 0.
   int64_t changed_ns = 0;           // Rises with each change, even through a rebuild of the lease store.
   bool had_old_default = false;     // See `from_stored`.
+  bool has_lost_keys = false;       // It has passed to another VM while keys of the last were live.
   std::string unknown;              // The fields of later versions.
 
   bool operator==(const Exposure&) const = default;

@@ -217,7 +217,7 @@ TEST(GatewayResponse, SaysThatNoTryOfAKeyHasRunOnlyIfTheVmFoundItUnused) {
     EXPECT_THAT(head(fail(code, "")), HasSubstr("Keel-May-Have-Run: true"));
     EXPECT_THAT(head(fail(code, reason::kKeyUnused, "")), HasSubstr("Keel-May-Have-Run: false"));
   }
-  EXPECT_THAT(head(fail(Errc::busy, reason::kKeysFull, "")), HasSubstr("Keel-May-Have-Run: false"));
+  EXPECT_THAT(head(fail(Errc::busy, reason::kKeysFull, "")), HasSubstr("Keel-May-Have-Run: true"));
   EXPECT_THAT(head(fail(Errc::conflict, reason::kKeyMismatch, "")), HasSubstr("Keel-May-Have-Run: true"));
 }
 
@@ -295,8 +295,9 @@ TEST(Exposure, AHostnameIsFreeOnceItsLongestKeysHaveOutlivedTheirVm) {
   EXPECT_TRUE(succeed(last, heir, false, 999s).error().is(reason::kKeysStillLive));
   last.vm_deleted_ns = 10;
   EXPECT_FALSE(succeed(last, heir, false, 50s - 1ns));
-  EXPECT_TRUE(succeed(last, heir, false, 50s));
-  EXPECT_TRUE(succeed(last, heir, true, 0s));
+  EXPECT_FALSE(succeed(last, heir, false, 50s).value().has_lost_keys);
+  const Exposure early = decode_exposure(encode(succeed(last, heir, true, 0s).value())).value();
+  EXPECT_TRUE(succeed(early, heir, false, 0s).value().has_lost_keys);
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ void add_field(std::string& head, std::string_view name, std::string_view value)
 // For a try that has not run.
 HttpResponse refusal_for(const Error& error, Ran earlier_tries) {
   if (error.is(reason::kKeysFull))
-    return refusal(503, "keys-full", "the service has no room for new keys", Ran::no);
+    return refusal(503, "keys-full", "the service has no room for new keys", earlier_tries);
   const Ran ran = error.is(reason::kKeyUnused) ? Ran::no : earlier_tries;
   // The cluster's own words name its VMs and hosts, which are no business of a stranger's.
   if (error.code == Errc::busy)
@@ -48,13 +48,13 @@ HttpResponse refusal_for(const Error& error, Ran earlier_tries) {
   return refusal(503, "unavailable", "the service is not running, or cannot be reached from here", ran);
 }
 
-HttpResponse relay(ServiceReply reply) {
+HttpResponse relay(ServiceReply reply, Ran earlier_tries) {
   switch (reply.kind) {
     case ServiceReply::Kind::response:
       break;
-    case ServiceReply::Kind::not_run:  // The VM has admitted it, so its key was unused.
+    case ServiceReply::Kind::not_run:
       return refusal(502, "old-kernel", "the service needs a restart before it can take requests from here",
-                     Ran::no);
+                     earlier_tries);
     case ServiceReply::Kind::too_large:
       return refusal(502, "too-large", "the response is over the limit of 1 MiB", Ran::maybe);
     case ServiceReply::Kind::no_response:
@@ -130,7 +130,7 @@ HttpResponse refusal(int status, std::string_view code, const std::string& messa
 }
 
 HttpResponse response_for(Delivery delivery, bool to_head, Ran earlier_tries) {
-  if (delivery.reply) return relay(read_service_reply(std::move(*delivery.reply), to_head));
+  if (delivery.reply) return relay(read_service_reply(std::move(*delivery.reply), to_head), earlier_tries);
   const Error& error = delivery.reply.error();
   // What Keel takes for another request may be a repeat that the client has encoded or signed anew.
   if (error.is(reason::kKeyMismatch)) {

@@ -41,7 +41,7 @@ def test_an_old_kernel_runs_none_of_the_gateways_requests(site, program, relay):
         return ask(c, "old.example", "/?tag=new", body, {"Idempotency-Key": "k"}, via=H1)
 
     for body in (b"small", b"x" * MIB):
-        assert refusal(send(body)) == (502, "old-kernel", False)
+        assert refusal(send(body)) == (502, "old-kernel", True)
     assert b'"status":503' in call(1)
     assert c.call("PUT", "/v1/vms/vm/inbox/a/1?path=/runs", patience=30).body.endswith(b"\r\n\r\n{}")
     c.keel("vm", "restart", "vm", "--program", program)

@@ -14,6 +14,10 @@ replaced primary finds its successor's keys unused. A request whose head cannot 
 A binding also has hashes without the boundaries, without `uti`, `aio` and `rh`, and without the cookies of known balancers. They stand beside the old
 hashes, and agreement in either is enough. So stored keys match as before, older hosts skip the new fields, and nothing waits for a level.
 
+**What the first fix missed.** A tester (a model) restored a VM from before a paid request, and the stopped copy said `false` of its repeat. An unused key is proof only in a VM that has missed nothing,
+which `keel trace` already asked. Both now share that question, and a hostname remembers that it passed on with live keys. `keys-full` and `old-kernel` have no room to carry the answer, so they always say `true`.
+See `test_nor_does_a_vm_that_lacks_some_of_its_hostnames_keys`.
+
 **Cost.** A keyed request that a full inbox refuses waits for one commit. A multipart body is hashed twice.
 
 **Not chosen.** Changing the old hashes, which would have refused true repeats across the upgrade. Matching balancers' cookies by the start of their names:

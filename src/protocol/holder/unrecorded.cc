@@ -5,6 +5,18 @@
 
 namespace keel {
 
+std::string gap_in_record(const DeviceState& state, const VmRecord& record) {
+  if (record.forced) return "The VM was recovered by force, and has forgotten what it did last before that";
+  if (state.import.parts > 0 || state.import.open)
+    return "The VM is a copy, and does not know what its original did afterwards";
+  if (!record.goal.replaced_by.empty() || !inbox_notes::replaced_by(state, record.id).empty())
+    return "A copy has replaced the VM, which does not know what that has done";
+  if (!state.halted.empty()) return "The VM is halted, and may have done more than it knows of";
+  if (record.name_reused || inbox_notes::is_name_reused(state, record.id))
+    return "An earlier VM may have had this name, and this one does not know what that did";
+  return "";
+}
+
 std::string doubt_about(const Fate& fate, const DeviceState& state, const VmRecord& record) {
   if (fate.state != Fate::State::not_run) return "";
   if (fate.owner.empty()) {
@@ -14,11 +26,7 @@ std::string doubt_about(const Fate& fate, const DeviceState& state, const VmReco
   if (fate.owner.starts_with(senders::kGateway))
     return "A gateway numbers each try anew, so a request with the same key may have run under another "
            "number";
-  if (record.forced) return "The VM was recovered by force, and has forgotten what it did last before that";
-  if (state.import.parts > 0) return "The VM is a copy, and does not know what its original did afterwards";
-  if (record.name_reused || inbox_notes::is_name_reused(state, record.id))
-    return "An earlier VM may have had this name, and this one does not know what that did";
-  return "";
+  return gap_in_record(state, record);
 }
 
 }  // namespace keel

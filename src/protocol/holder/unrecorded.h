@@ -1,4 +1,4 @@
-// What it means that a VM has no record of a request. An operator who is told that it has not run sends it
+// What it means that a VM has no record of a request. Whoever is told that it has not run sends it
 // again, so that is said only where the record is known to be whole.
 #pragma once
 
@@ -7,6 +7,9 @@
 #include "protocol/wire/submission.h"
 
 namespace keel {
+
+// Why the VM may not know of all that has run under its name. Empty if it does.
+std::string gap_in_record(const DeviceState& state, const VmRecord& record);
 
 // For Fate::doubt.
 std::string doubt_about(const Fate& fate, const DeviceState& state, const VmRecord& record);
