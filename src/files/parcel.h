@@ -71,6 +71,7 @@ struct Errand {
   std::string current;
   std::optional<std::string> previous;
   Bytes parcel;
+  uint64_t early_releases = 1;  // At least as many as the VM had before 0.6.0, and so under 0.3.0.
 };
 
 struct Inventory {

@@ -226,7 +226,7 @@ void ReleaseStore::borrow(const std::string& path) {
 }
 
 // Each root that is laid makes the reserve, and since 0.4.0 it writes the keys before that.
-bool ReleaseStore::lacks_spent_keys() { return own("reserve").inode != 0 && own("spent").inode == 0; }
+bool ReleaseStore::lacks_spent_keys() { return has_had_later_root() && own("spent").inode == 0; }
 
 std::set<uint64_t> ReleaseStore::spent(const Listing& shown) {
   if (folder_ == 0) return {};

@@ -93,9 +93,11 @@ class ReleaseStore {
   // How many names a switch between two such releases would join or part.
   size_t count_wrong_links(const Listing& from, const Links& before, const Listing& to, const Links& after);
 
-  // Among the spent keys of a disk on which 0.3.0 laid a root: that dropped what the guest had removed from
-  // the listing, and recorded it nowhere.
+  // Among the spent keys of a disk on which 0.3.0 may have laid a root: that dropped what the guest had
+  // removed from the listing, and recorded it nowhere.
   static constexpr uint64_t kForgottenKey = 1;
+  static constexpr uint64_t kNothingForgottenKey = 2;  // Once that is proved: later roots remove the proof.
+  bool has_had_later_root() { return own("reserve").inode != 0; }
   // The keys of the files that the guest has removed or renamed. Each switch adds those of the release that
   // it leaves. `shown` is that release's listing as it was shipped.
   std::set<uint64_t> spent(const Listing& shown);

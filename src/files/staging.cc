@@ -304,6 +304,8 @@ class Staging {
       return inode != 0 && !volume_.is_folder(inode);
     };
     spent_ = store_.spent(base_);
+    if (!has_forgotten() && !spent_.contains(ReleaseStore::kNothingForgottenKey))
+      spent_.insert(may_have_forgotten() ? ReleaseStore::kForgottenKey : ReleaseStore::kNothingForgottenKey);
     if (std::erase_if(base_, is_displaced) > 0) base_changed_ = true;
     base_links_ = store_.links_of(errand_.current);
     if (!store_.knows_links_of(errand_.current)) {
@@ -400,6 +402,18 @@ class Staging {
   }
 
   bool has_forgotten() const { return spent_.contains(ReleaseStore::kForgottenKey); }
+
+  // A root of 0.4.0 or later hides that 0.3.0 has laid one, and nothing shows which release made the disk.
+  bool may_have_forgotten() {
+    if (!store_.has_had_later_root() || errand_.early_releases < 2) return false;
+    // The first release's name is a hash of its listing, so it shows whether that has lost an item.
+    const auto is_whole = [this](const std::string& release) {
+      const std::optional<Listing> listing = store_.listing(release);
+      return listing && id_of(*listing) == release;
+    };
+    return errand_.early_releases > 2 ||
+           !(is_whole(errand_.current) || (errand_.previous && is_whole(*errand_.previous)));
+  }
 
   // Only once, since each switch leaves gaps of its own and fills others.
   void judge_folders() {

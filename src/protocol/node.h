@@ -142,6 +142,7 @@ class Node {
   // Safe to repeat.
   Result<Releases> releases(VmId vm) const;
   bool knows_restart(VmId vm, uint64_t id) const;  // As the VM's primary: it is past, or under way.
+  Result<uint64_t> early_releases(VmId vm) const;
   Result<UnnamedRestarts> unnamed_restarts(VmId vm) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);

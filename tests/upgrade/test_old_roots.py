@@ -6,7 +6,7 @@ from harness import BUILD, CommandFailed, wait_for
 from test_logs import CHATTER, following, lines
 from test_root_growth import check_disk, filer_root
 from upgrade.servers import H1, H2, HOSTS
-from upgrade.test_rolling import PLACES, Operator, site  # noqa: F401
+from upgrade.test_rolling import PLACES, Operator, released_build, site  # noqa: F401
 
 
 def refusal(cluster, *arguments):
@@ -17,9 +17,9 @@ def refusal(cluster, *arguments):
     return ""
 
 
-def upgrade_together(site):  # noqa: F811
+def upgrade_together(site, build=BUILD):  # noqa: F811
     site.crash(*HOSTS)
-    site.build = BUILD
+    site.build = build
     site.start(*HOSTS)
     assert all(map(site.await_start, HOSTS))
 
@@ -55,24 +55,51 @@ def test_a_released_root_grows_and_takes_copies_once_the_level_has_risen(site, t
     check_disk(c, "vm", tmp_path / "export")
 
 
-@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
-def test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named(site, tmp_path):  # noqa: F811
+def pay_and_lay_roots(site, tmp_path, builds):  # noqa: F811
+    """The guest removes its first root's batch. Then it gets a partial root under each of these releases."""
     c, root = site.cluster, filer_root(tmp_path / "root")
     (root / "data/jan").write_text("alice")
     (root / "lib").mkdir()
-    (fix := tmp_path / "fix/data").mkdir(parents=True)
-    (fix / "feb").write_text("bob")
     site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 32, *PLACES)
     c.send("vm", "take /data/jan")
-    site.keel("vm", "restart", "vm", "--root", fix.parent, "--program", "/filer")
+    for number, version in enumerate(builds):
+        if site.build != (build := released_build(version)):
+            upgrade_together(site, build)
+            c.wait_until_protected("vm", timeout=120)
+        (fix := tmp_path / f"fix{number}/data").mkdir(parents=True)
+        (fix / str(number)).write_text("bob")
+        site.keel("vm", "restart", "vm", "--root", fix.parent, "--program", "/filer")
     upgrade_together(site)
     c.wait_until_protected("vm", timeout=120)
     c.keel("vm", "set", "vm", kind="worker")
-    (root / "lib/new").write_text("code")
+    return root
+
+
+@pytest.mark.parametrize("later", [[], ["0.4.0"], ["0.4.0"] * 3, ["0.4.0", "0.5.0", "0.6.0"]], ids=str)
+@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
+def test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named(
+        site, tmp_path, later):  # noqa: F811
+    c, root = site.cluster, pay_and_lay_roots(site, tmp_path, ["0.3.0", *later])
     restart = ("vm", "restart", "vm", "--root", root, "--program", "/filer")
+    (fix := tmp_path / "code/lib").mkdir(parents=True)
+    (fix / "new").write_text("code")  # In a folder that has not changed.
+    assert "the root adds /data/jan." in refusal(c, *restart)
+    c.keel("vm", "restart", "vm", root=fix.parent, program="/filer")
     assert "the root adds /data/jan." in refusal(c, *restart)
     c.keel(*restart, overwrite="/data/jan")
     assert [c.send("vm", f"read {path}") for path in ("/data/jan", "/lib/new")] == ["alice", "code"]
+
+
+@pytest.mark.parametrize("site, builds", [
+    ("0.3.0", []), ("0.3.0", ["0.4.0"]), ("0.5.0", ["0.5.0"]), ("0.5.0", ["0.6.0"] * 3),
+    ("0.6.0", ["0.6.0"] * 3)], indirect=["site"], ids=str)
+def test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches(site, tmp_path, builds):  # noqa: F811
+    c, root = site.cluster, pay_and_lay_roots(site, tmp_path, builds)
+    for month in "feb", "mar", "apr", "may":
+        (root / "data" / month).write_text(month)
+        c.keel("vm", "restart", "vm", root=root, program="/filer")
+        assert c.send("vm", f"read /data/{month}") == month
+    assert c.send("vm", "take /data/jan") != c.send("vm", "take /data/may")  # Only the second was there.
 
 
 def test_a_loud_vm_runs_on_both_releases_and_can_be_followed_afterwards(site, tmp_path):  # noqa: F811

@@ -10,7 +10,7 @@
 [began with no listing](a-second-root-brought-an-unlisted-batch-back.md): a file that a root adds to a folder which has changed must be named with `--overwrite`.
 A gap in the folder is no evidence here, since the partial root may have filled it. Going back also writes spent keys, so it writes the mark first.
 
-**What stays.** If 0.4.0, 0.5.0 or 0.6.0 has laid a root on such a disk since, it has the keys' file, and looks like any other. Disks that the released programs made were compared:
+**The harder case.** If 0.4.0, 0.5.0 or 0.6.0 has laid a root on such a disk since, it has the keys' file, and looks like any other. Disks that the released programs made were compared:
 
 | Histories | What differs in the exported disks |
 |---|---|
@@ -20,7 +20,13 @@ A gap in the folder is no evidence here, since the partial root may have filled 
 So nothing shows which release made a disk, and the batch leaves no record. Inode numbers prove nothing, since the guest's own files take and free them between any two roots. The hashes
 stand for releases that are no longer kept. A later root with that file is therefore the same request, to an equal disk, as one that brings a new batch.
 
-The narrowest refusal that covers it is for every VM that had a second release before 0.6.0, which its state can show. Each file that a root adds to a changed folder of such a VM would then need `--overwrite`,
-for good. That would stop the new batches and library upgrades of VMs from 0.4.0 and 0.5.0, which have forgotten nothing, and teach their operators to overwrite unseen. It was not built.
+So every disk that has had a later root counts as having forgotten, unless one of these shows otherwise:
 
-**Tests.** `Release.ABatchThatAListingHasForgottenComesAgainOnlyIfItIsNamed`, and its namesake in tests/upgrade/test_old_roots.py.
+- The VM had only one release before 0.6.0, which noted that at its first restart.
+- It has had only two, and the first one's listing still has the hash that names it.
+- This release has found either to hold, or has laid the disk's second root itself. It records that among the spent keys.
+
+**Cost.** That includes sound VMs which were restarted under 0.4.0 or 0.5.0. For good, a file that a root adds to a folder which had changed by the upgrade needs `--overwrite`. A folder does not show whether the guest or a root changed it.
+The first fix left these disks alone for that reason, but a refusal repeats no payment.
+
+**Tests.** `Release.ABatchThatAListingHasForgottenComesAgainOnlyIfItIsNamed`, and in tests/upgrade/test_old_roots.py its namesake and `test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches`.

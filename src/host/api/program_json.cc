@@ -25,7 +25,7 @@ Result<Arguments> from_json(const std::string& text) {
 
 Result<NewProgram> load_given(const Exchange& exchange, const OutletNames& http_outlets, Arguments arguments,
                               uint32_t memory_pages, const Environment& old_environment,
-                              std::optional<uint32_t> new_disk_pages, const Environment& previous) {
+                              std::optional<uint32_t> new_disk_pages, const RootHistory& history) {
   const std::string name = exchange.parameter("program").value_or("");
   if (name.size() > kMaxFileName)
     return fail(Errc::too_large, "a program's name has at most {} bytes", kMaxFileName);
@@ -55,7 +55,7 @@ Result<NewProgram> load_given(const Exchange& exchange, const OutletNames& http_
   if (has_files(program.environment)) {
     Result<NewProgram> loaded =
         new_disk_pages ? load_first_root(std::move(program), file, {memory_pages, *new_disk_pages})
-                       : load_later_root(exchange, std::move(program), memory_pages, previous);
+                       : load_later_root(exchange, std::move(program), memory_pages, history);
     if (loaded && is_first_root) loaded->program.sha256 = digest.get();
     if (loaded) std::tie(loaded->up_after, loaded->start_within) = std::pair(*up_after, *start_within);
     return loaded;
@@ -79,11 +79,11 @@ Result<std::optional<Arguments>> read_arguments(const Exchange& exchange) {
 Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& http_outlets,
                                 Arguments arguments, uint32_t memory_pages,
                                 const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
-                                const Environment& previous) {
+                                const RootHistory& history) {
   const auto hold = std::bind_front(&Shares::hold, exchange.request().place, Shares::Use::image);
   if (const Result<> room = hold(0); !room) return pass_on(room);
   Result<NewProgram> loaded = load_given(exchange, http_outlets, std::move(arguments), memory_pages,
-                                         old_environment, new_disk_pages, previous);
+                                         old_environment, new_disk_pages, history);
   if (!loaded) return loaded;
   size_t bytes = loaded->image.size() + (loaded->files ? loaded->files->image.size() : 0);
   for (const Bytes& piece : loaded->disk) bytes += piece.size();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/api/environment.h"
+#include "host/api/root_program.h"
 #include "protocol/program/program.h"
 #include "protocol/wire/status.h"
 
@@ -11,13 +12,11 @@ using Arguments = std::vector<std::string>;
 
 // From `args` or `argv`. Nothing if the request has neither.
 Result<std::optional<Arguments>> read_arguments(const Exchange& exchange);
-// Loads the body, which for a VM with files is a root. Only a new VM has a new disk. `previous` is the
-// environment of the release before the old one, whose files must stay. For the worker.
+// Loads the body, which for a VM with files is a root. Only a new VM has a new disk. For the worker.
 Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& http_outlets,
                                 Arguments arguments, uint32_t memory_pages,
                                 const Environment& old_environment,
-                                std::optional<uint32_t> new_disk_pages = {},
-                                const Environment& previous = {});
+                                std::optional<uint32_t> new_disk_pages = {}, const RootHistory& history = {});
 
 Json program_json(const ProgramStatus& status);
 

@@ -84,15 +84,19 @@ Result<> check_has_root(const Services& services, VmId vm) {
   });
 }
 
+RootHistory root_history(const Services& services, VmId vm) {
+  return {services.node.releases(vm).value().previous.value_or(Release{}).program.environment,
+          services.node.early_releases(vm).value()};
+}
+
 void ask_about_files(const Services& services, const Exchange& exchange, const VmRecord& record,
                      files::Ask ask, Bytes about, size_t most_bytes, Callback<std::vector<Bytes>> done) {
   if (const Result<> rooted = check_has_root(services, record.id); !rooted) return done(pass_on(rooted));
   const Environment current = services.node.program(record.id).value()->environment;
-  const Environment previous =
-      services.node.releases(record.id).value().previous.value_or(Release{}).program.environment;
+  const RootHistory history = root_history(services, record.id);
   services.on_worker([=, &services, about = std::move(about), done = std::move(done)] {
     const Result<ErrandImage> errand = load_errand(
-        ask, about.view(), {.name = "/", .environment = environment_with_files()}, 0, current, previous);
+        ask, about.view(), {.name = "/", .environment = environment_with_files()}, 0, current, history);
     services.on_core([=, &services] {
       const std::weak_ptr<void> place = exchange.request().place;
       const Result<> held = errand.and_then([&](const ErrandImage& loaded) {

@@ -10,6 +10,7 @@
 #include "files/parcel.h"
 #include "host/api/forward.h"
 #include "host/api/program_json.h"
+#include "host/api/question.h"
 #include "host/api/root_program.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
@@ -230,13 +231,12 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
   const Result<std::optional<Program>> old = services.node.program(record.id);
   if (!old) return exchange.refuse(old.error());
   request.old_environment = old->value_or(Program{}).environment;
-  const Release previous = services.node.releases(record.id).value().previous.value_or(Release{});
+  const RootHistory history = root_history(services, record.id);
   const bool brings_root = has_files(request.old_environment) && !exchange.request().body.empty();
-  run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, previous,
+  run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, history,
                                                             arguments = std::move(arguments)]() mutable {
-    Result<NewProgram> with =
-        read_program(exchange, services.https.names(), arguments, record.sizes.memory_pages,
-                     request.old_environment, {}, previous.program.environment);
+    Result<NewProgram> with = read_program(exchange, services.https.names(), arguments,
+                                           record.sizes.memory_pages, request.old_environment, {}, history);
     if (!with) return exchange.refuse(with.error());
     if (const Result<> known =
             check_outlets(with->program.environment, services.config, services.https.names());

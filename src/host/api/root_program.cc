@@ -87,10 +87,11 @@ Result<NewProgram> load_first_root(Program program, std::string_view tar, const 
 
 Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const Program& program,
                                 uint32_t memory_pages, const Environment& current,
-                                const Environment& previous) {
+                                const RootHistory& history) {
+  const Environment& previous = history.previous;
   const files::Errand errand{ask, release_in(current),
                              previous.empty() ? std::nullopt : std::optional(release_in(previous)),
-                             Bytes(nullptr, parcel)};
+                             Bytes(nullptr, parcel), history.early_releases};
   const size_t memory = size_t{memory_pages} * kPageSize + (parcel.size() / MiB + 1) * MiB + kErrandRoom;
   const auto pages = static_cast<uint32_t>(std::min(memory, limits::kMemory) / kPageSize);
   return load(program, pages, encode(errand)).map([pages](Bytes image) {
@@ -99,7 +100,7 @@ Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const P
 }
 
 Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
-                                   const Environment& previous) {
+                                   const RootHistory& history) {
   std::optional<ErrandImage> staging;
   if (!exchange.request().body.empty()) {
     const Result<GivenRoot> root = read_root(exchange);
@@ -109,7 +110,7 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
     name_release(program, fmt::format("{}.{:016x}", root->id, hash64(parcel, hash64(release_in(current)))));
     if (exchange.parameter("root")) program.sha256 = "";  // No archive came.
     Result<ErrandImage> loaded =
-        load_errand(files::Ask::lay, parcel, program, memory_pages, current, previous);
+        load_errand(files::Ask::lay, parcel, program, memory_pages, current, history);
     if (!loaded) return pass_on(loaded);
     staging = std::move(*loaded);
   }

@@ -7,6 +7,12 @@
 
 namespace keel::host {
 
+// What an errand must know of a VM's earlier releases.
+struct RootHistory {
+  Environment previous;         // Empty if it keeps no such release.
+  uint64_t early_releases = 1;  // As in files::Errand.
+};
+
 // None of these is for the core. A program's name is its path, and one that gets new files gets the
 // variable that names them too.
 
@@ -15,15 +21,15 @@ Result<NewProgram> load_first_root(Program program, std::string_view tar, const 
 
 // A machine that is thrown away, and whose kernel runs an errand. Its memory has room for that.
 using ErrandImage = NewProgram::Files;
-// `current` and `previous` are the environments of the VM's two releases. The second is empty if it has none.
+// `current` is the environment of the VM's present release.
 Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const Program& program,
                                 uint32_t memory_pages, const Environment& current,
-                                const Environment& previous);
+                                const RootHistory& history);
 
 // For a restart, whose body is an archive, the differences of the root that the parameter `root` names, or
 // empty.
 Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
-                                   const Environment& previous);
+                                   const RootHistory& history);
 
 // The id of the root that the VM was last given, or null.
 Json root_json(const Environment& environment);

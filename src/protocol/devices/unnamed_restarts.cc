@@ -1,5 +1,6 @@
 #include "protocol/devices/unnamed_restarts.h"
 
+#include "base/codec.h"
 #include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/notes.h"
 #include "protocol/devices/releases.h"
@@ -40,6 +41,13 @@ UnnamedRestarts unnamed_restarts_in(const DeviceState& state) {
   // A restart that failed, or changed nothing, has made no release.
   found.has_others = state.restarts.size() > by_restarts || kept.last_number > by_restarts + 1;
   return found;
+}
+
+// At its first restart of a VM, 0.6.0 noted the previous release's number, or the highest if there was none.
+uint64_t count_early_releases(const DeviceState& state) {
+  const auto note = state.extensions.find({extension::kReleases, "replaced unseen"});
+  const bool had_only_one = note != state.extensions.end() && note->second == encode(uint64_t{UINT64_MAX});
+  return had_only_one ? 1 : releases_in(state).last_number;
 }
 
 void keep_unnamed_restarts(Journal& journal, bool is_named, bool under_way) {

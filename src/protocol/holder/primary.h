@@ -86,6 +86,7 @@ class Primary {
   const std::optional<Program>& program() const { return journal_.state().program; }
   Releases releases() const { return releases_in(journal_.state()); }
   bool knows_restart(uint64_t id) const;
+  uint64_t early_releases() const { return count_early_releases(journal_.state()); }
   UnnamedRestarts unnamed_restarts() const { return unnamed_restarts_in(journal_.state()); }
   // It has all that the log has now.
   void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);

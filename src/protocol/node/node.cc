@@ -360,6 +360,12 @@ void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callba
 
 Version Node::level() const { return parts_->context.level(); }
 
+Result<uint64_t> Node::early_releases(VmId vm) const {
+  const Primary* primary = parts_->primary(vm);
+  if (primary == nullptr) return not_yet();
+  return primary->early_releases();
+}
+
 bool Node::knows_restart(VmId vm, uint64_t id) const {
   const Primary* primary = parts_->primary(vm);
   return primary != nullptr && primary->knows_restart(id);
