@@ -66,9 +66,11 @@ struct Setup {
 // Owing, without its list.
 template <class Word>
 struct OwingWords {
-  Word known, first_kernel, keeps_read, newest, last, acknowledges;
+  Word known, first_kernel, keeps_read, exit_replied, newest, last, acknowledges;
 
-  Owing owing() const { return {known != 0, first_kernel != 0, keeps_read != 0, newest, last, acknowledges}; }
+  Owing owing() const {
+    return {known != 0, first_kernel != 0, keeps_read != 0, exit_replied != 0, newest, last, acknowledges};
+  }
 };
 using OwingFrame = OwingWords<uint64_t>;
 

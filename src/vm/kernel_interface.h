@@ -104,6 +104,10 @@ enum class KernelCall : uint32_t {
   // kept
   // from running since, as the one clock or the other has counted them.
   stood_still_since = 0x210,
+
+  // A runner older than wire version 9 gives -ENOSYS for this.
+  // (). The program is ending, and no last reply will make a request that has paid seem finished (ExitCall).
+  vouches_for_last_replies = 0x1c2,
 };
 
 inline constexpr int64_t kHasPieces = 2;

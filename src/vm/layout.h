@@ -193,6 +193,10 @@ struct CallProgress {
 // See KernelCall::take_piece.
 enum class PieceWait : uint64_t { between_copies, amid_copy, told };
 
+// Whether the kernel is serving a thread's call to exit. Up to 0.6.0, a kernel then takes the exit for the
+// end of each response without a length, though its handler may not have finished.
+enum class ExitCall : uint64_t { none, begun, has_replied };
+
 // A time in which the guest could not run, as in a stop, a pause or a failover.
 struct Standstill {
   int64_t ended_ns = 0;  // By the wall clock.
@@ -245,6 +249,7 @@ struct GuestState {
   uint64_t sleep_counts_standstills = 0;  // The sleep that is under way is not on the monotonic clock.
   uint64_t has_untold_standstill = 0;     // Since the kernel last heard of one.
   int64_t next_cut_by = 0;                // On the guest's clock, unless it stands still.
+  ExitCall exit_call = ExitCall::none;
 };
 
 // The first page of the image.

@@ -60,6 +60,7 @@ or is undeclared with a call open, since that may have work in its memory that n
 - **"Serials count payments."** A write that waited for room took a serial at each try, so 1,500 swaps were listed as 3,001. A serial that was never used is now given back, and the count is capped by the streams' counters.
 - **"The list can drop its oldest."** Once a crash lists all that was read, one busy successor pushed an earlier unread payment into the count. Those that were read now give way first.
 - **"A request that has a reply is finished."** Keel's own `too-large` ends one while its handler runs on, so it sets stray. An exit with 0 ended a response without a length, so the kernel now abandons such a request if it was open at a payment.
+  A running guest's older kernel still replies. To look for replies in the exit's epoch would miss one that a cut parts from the exit. So the runner notes any reply that such a kernel gives while it serves the exit, and that end is unclean.
 - **"The latest id answers for everything."** It cannot for the credit that an open request has yet to make, so until that request ends it covers nothing of that program. The list's own hint gave it even when only an earlier program's rows were shown. And calls that are no payments take serials, so a poller's latest id was always out of date: the first id shown after the last payment now counts.
 - **"A successor can read the list in pages."** With read entries on it there were usually two, and a debit on one with its credit on the next looked like half a transfer. It now comes whole.
 - **"The restart's phase shows a SIGTERM."** A later restart can take its place and be lost in a failover, so the account records it.
@@ -67,7 +68,7 @@ or is undeclared with a call open, since that may have work in its memory that n
 
 ## What is not covered
 A holder of 0.6.0 does not note a payment outside any request, or a `no-response`. So the rule holds from when the last host is upgraded.
-A kernel of 0.6.0 or before still takes an exit with 0 for the end of a response without a length, and gives the owed list in pages.
+A kernel of 0.6.0 or before still gives the owed list in pages.
 
 ## Replaced tests
 | Was | Is | Why it is as strict |

@@ -36,6 +36,7 @@ std::optional<EndVerdict> Primary::judge_end_at_rest() {
   if (facts.has_paid && serves_http()) {
     if (!knows_owing()) return std::nullopt;
     facts.hides_unread = !owing_->known;
+    facts.amid_request = facts.amid_request || owing_->exit_replied;
     facts.has_unread = owing_->is_amid_payment() || !report_at_rest().present.empty();
   }
   return judge_end(facts);

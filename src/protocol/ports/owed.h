@@ -44,6 +44,7 @@ struct Owing {
   bool known = false;
   bool first_kernel = false;  // The guest has the kernel of release 0.2.0.
   bool keeps_read = false;    // It has OwedList::consumed, which the kernel of 0.5.0 lacks.
+  bool exit_replied = false;  // Its exit with 0 may have ended a response that the program had not finished.
   uint64_t newest = 0;        // The highest serial that is owed, or 0 if none is.
   uint64_t last = 0;          // The serial of the latest to become owed, or 0 if it has made no swap.
   uint64_t acknowledges = 0;  // The program has acknowledged what it inherited, up to this serial.

@@ -78,6 +78,7 @@ int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
   if (size > (by_kernel && largest == KEEL_MAX_LARGE_REPLY ? limits::kWholeMessage : largest))
     return -EMSGSIZE;
   if (!guest.memory.allows(body, size, PROT_READ)) return -EFAULT;
+  if (guest.state.exit_call == ExitCall::begun) guest.state.exit_call = ExitCall::has_replied;
   guest.link.send_reply(ticket, guest.memory.readable(body, size));
   return 0;
 }

@@ -1,5 +1,6 @@
 #include "vm/runner/kernel_host.h"
 
+#include <sys/syscall.h>
 #include <cstring>
 
 #include "vm/executable.h"
@@ -90,6 +91,7 @@ Turn& KernelHost::turn_at(uint64_t address) {
 void KernelHost::run_thread(uint64_t address) {
   const Turn& turn = turn_at(address);
   state_.resting = std::exchange(guest_.registers, turn.registers);
+  guest_.state.exit_call = ExitCall::none;
   state_.turn = address;
   state_.limits = turn.limits;
   scheduler_.turn_begins();
@@ -108,6 +110,8 @@ void KernelHost::stop_thread(Stop why, const Trap& trap) {
   Turn& turn = turn_at(std::exchange(state_.turn, 0));
   turn.registers = std::exchange(guest_.registers, state_.resting);
   fill_in_vectors(turn.registers);
+  if (why == Stop::system_call && (turn.registers.rax == SYS_exit_group || turn.registers.rax == SYS_exit))
+    guest_.state.exit_call = ExitCall::begun;
   guest_.state.call = {};  // Other threads may run before this one makes its call again.
   if (why == Stop::fault) {
     turn.signal = trap.signal;
@@ -239,6 +243,9 @@ bool KernelHost::serve_call() {
       break;
     case KernelCall::holds_swaps:
     case KernelCall::passes_hold:
+      break;
+    case KernelCall::vouches_for_last_replies:
+      guest_.state.exit_call = ExitCall::none;
       break;
     case KernelCall::expects_caller:
       guest_.state.expects_caller = a;
