@@ -189,7 +189,7 @@ def test_a_long_poll_does_not_stop_the_grace(poller):
 
 @pytest.mark.parametrize("declared, code", [(ON_EXIT, 0), ((), REFUSED)], ids=["declared", "undeclared"])
 def test_a_read_on_which_a_confirmed_payment_waits_outlasts_the_grace(poller, declared, code):
-    till = poller(*declared)
+    till = poller(*declared, CHECKED_MS="2500")
     with ThreadPoolExecutor() as pool, till.silence():
         till.ask("/check?alice")
         till.await_output()

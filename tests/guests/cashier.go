@@ -22,6 +22,7 @@
 // At SIGTERM it finishes /queue, /keep and /check, and exits with 0. With $FINISHES it finishes every transfer first.
 // With $QUEUE_FIRST it listens only once its queue is paid. With $CLOSE_MS it gives up so long after SIGTERM.
 // With $POLL_MS it keeps sending its outlet a GET with that timeout. With $STUBBORN it ignores SIGTERM.
+// With $CHECKED_MS, /check pauses so long between its GET and its payment.
 // With $SAVES_ONLY it leaves what it has kept in /queue, unpaid. With $START_MS it takes so long to start.
 package main
 
@@ -142,7 +143,7 @@ func main() {
 		"/crash": func(string) { os.Exit(1) },
 		"/check": func(name string) {
 			queued.Add(1)
-			go func() { look(http.Client{}); pay(name); queued.Done() }()
+			go func() { look(http.Client{}); sleepFor("CHECKED_MS"); pay(name); queued.Done() }()
 		},
 		"/ponder": func(name string) {
 			inBackground(func() { send(name); fmt.Println("pondering"); time.Sleep(time.Hour); book(name) })

@@ -52,7 +52,7 @@ The runner still wakes a guest that a host of 0.6.0 has held.
 A program without a port that ends with swaps open is now unclean, even a job that exits with 0. The next program was given those outcomes, but nothing said that it knew what they were for.
 
 A successor that reconciles permits the kill at the grace's end, as it permits the SIGTERM: by its declaration it copes with a crash at any instant. It does not for a program that is `on-exit`,
-or is undeclared with a call open, since that may have work in its memory that no list shows.
+or is undeclared and has had a call open since SIGTERM, since that may have work in its memory that no list shows.
 
 ## Wrong guesses
 - **"Read is final."** A forked worker that read an outcome and was then killed let the next worker's keyless retry pay again, with no end of the program for the holder to judge. Two existing tests showed it.
@@ -64,6 +64,8 @@ or is undeclared with a call open, since that may have work in its memory that n
 - **"The latest id answers for everything."** It cannot for the credit that an open request has yet to make, so until that request ends it covers nothing of that program. The list's own hint gave it even when only an earlier program's rows were shown. And calls that are no payments take serials, so a poller's latest id was always out of date: the first id shown after the last payment now counts.
 - **"A successor can read the list in pages."** With read entries on it there were usually two, and a debit on one with its credit on the next looked like half a transfer. It now comes whole.
 - **"The restart's phase shows a SIGTERM."** A later restart can take its place and be lost in a failover, so the account records it.
+- **"An undeclared program is spared while a call is open."** It was killed in the instant between a read's answer and the payment that waited for it. The account now records any call since SIGTERM.
+  The test of that read has gained a pause before the payment, without which it failed only by chance.
 - **"A clean end leaves no entries."** I asserted it, and the daemon died at the first clean end of a program without a port, whose one counting entry is always there.
 
 ## What is not covered

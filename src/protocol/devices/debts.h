@@ -54,9 +54,10 @@ struct DebtAccount {
   std::vector<Mark> marks;  // Each outlet's swaps up to here are an earlier program's, or acknowledged.
   int64_t loaded_at = 0;    // Of `clock_in`. It shows if a host of 0.4.0 has replaced the program since.
   bool made_calls = false;  // The present program has paid at an HTTP outlet, likewise.
-  std::vector<uint64_t> exempt;   // Serials that its kernel lists as open, of calls that are no payments.
-  std::vector<uint64_t> seen_to;  // The latest of its ids that were acknowledged one by one.
-  bool had_sigterm = false;       // From any restart, even one that has since given way to another.
+  std::vector<uint64_t> exempt;      // Serials that its kernel lists as open, of calls that are no payments.
+  std::vector<uint64_t> seen_to;     // The latest of its ids that were acknowledged one by one.
+  bool had_sigterm = false;          // From any restart, even one that has since given way to another.
+  bool called_while_ending = false;  // It has had a call open at that SIGTERM, or since.
 
   bool operator==(const DebtAccount&) const = default;
 };
@@ -85,7 +86,8 @@ class Debts {
   bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
   void note_running();
   void note_payment();
-  void note_sigterm();
+  void note_ending(bool has_call_open);  // It has had a SIGTERM.
+  bool called_while_ending() const { return account_.called_while_ending; }
   bool had_sigterm() const { return account_.had_sigterm; }
 
   // `owing` has its list, if the kernel keeps one. `untaken` may have outcomes that it lacks.

@@ -1,7 +1,7 @@
 // A restart's states and its result, and the phases in which the old program goes on serving.
 #include "protocol/holder/restart.h"
 
-#include "protocol/calls/call_book.h"
+#include "protocol/calls/calls.h"
 #include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
@@ -129,7 +129,7 @@ void Restart::enter(RestartPhase phase, Bytes changes) {
   since_ = heard_outlet_ = now();
   wait_ = Wait::nothing;
   become(first_state());
-  if (phase == stopping && !devices().exit) primary_.debts_.note_sigterm();
+  if (phase == stopping && !devices().exit) primary_.debts_.note_ending(primary_.calls_->has_callers());
   if (phase >= finishing) record_progress();
   if (primary_.journal_.changed()) primary_.cut(std::move(changes));
 }
