@@ -358,9 +358,10 @@ void Calls::drop_read(const Call& call) {
 // Nobody has to find out what became of a call that is no payment.
 void Calls::end_unanswered(Call call, CallError error, std::string_view why) {
   KEEL_ASSERT(!call.has_effect);
+  const std::vector<Caller> callers = std::move(call.callers);
   close(call.id);
   book_.erase(call.id);
-  for (const Caller& caller : call.callers) refuse(caller, 0, error, why);
+  for (const Caller& caller : callers) refuse(caller, 0, error, why);
 }
 
 void Calls::program_ended() {
