@@ -139,7 +139,7 @@ TEST_F(ConfigTest, AnOutletsCredentialsAreReadStrictlyAndWrittenBack) {
            {oauth + "secret = 'hunter2' }", "oauth.secret"},
            {oauth + "secret_file = 's', scope = 'a\"' }", "oauth.scope"},
            {oauth + "secret_file = 's' }\nheaders = { authorization = 'hunter2' }", "set by oauth"},
-           {keyed + "final_statuses = [401]\n" + oauth + "secret_file = 's' }", "final_statuses"},
+           {fmt::format("{}final_statuses = [401]\n{}secret_file = 's' }}", keyed, oauth), "final_statuses"},
            {"oauth = { token_url = 'https://id', client_id = '', secret_file = 's' }", "oauth.client_id"},
            {"oauth = { token_url = 'http://id', client_id = 'a', secret_file = 's' }", "oauth.token_url"},
            {"oauth = { token_url = 'https://a:hunter2@id', client_id = 'a', secret_file = 's' }",
