@@ -196,3 +196,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Tests that were replaced in 0.7.0](testing/tests-replaced-in-0.7.0.md)
 - [The simulated operator left a VM stopped](testing/the-simulated-operator-left-a-vm-stopped.md)
 - [The second reading of 0.7.0's tests](testing/the-second-reading-of-0.7.0s-tests.md)
+- [The check of OAuth and keys](testing/the-check-of-oauth-and-keys.md)
