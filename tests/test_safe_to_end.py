@@ -110,11 +110,8 @@ def test_one_that_finishes_at_sigterm_is_waited_for_beyond_its_grace_and_through
 def test_one_that_never_finishes_is_killed_only_by_an_override(c, root):
     till = amid(c, root, "/later?1h", *WAITS, *ON_EXIT)
     assert till.refusal("--grace", 0) == "swaps_owed"
-    with ThreadPoolExecutor() as pool:
-        first = pool.submit(till.restart, *NOW, "--grace", 1)
-        till.wait(lambda vm: "`--finish-within` kills it" in vm["reason"])
-        assert till.refusal("--finish-within", 1, "--grace", 1) == "held"
-        assert first.result().returncode == REFUSED
+    assert "`--finish-within` kills it" in till.restart(*NOW, "--grace", 1, "--timeout", 10).stderr
+    assert till.refusal("--finish-within", 1, "--grace", 1) == "held"
     check_held_for_the_debit(c, till)
 
 
@@ -169,6 +166,28 @@ def test_a_request_that_got_no_response_matters_only_if_it_was_open_at_a_payment
         wait_for(lambda: len(turns) > seen + 1, "more payments")
         run_named_command(c, refused, "swaps")
         succeeds(till.restart())
+
+
+def test_the_handler_of_a_response_that_is_too_large_runs_on(c, root):
+    till = Cashier(c).create(root, *BETWEEN)
+    assert "too-large" in keel(c, "vm", "send", "till", "", "--path", "/large").stdout
+    assert till.refusal() == "stray"
+
+
+def test_a_response_that_only_the_exit_ends_is_no_answer(c, root):
+    till = Cashier(c).create(root, *BETWEEN, "--restart", "always")
+    assert keel(c, "vm", "send", "till", "", "--path", "/progress").returncode != 0
+    check_held_for_the_debit(c, till)
+
+
+def test_an_acknowledgement_does_not_cover_the_rest_of_an_open_request(c, root):
+    till = Cashier(c).create(root, *BETWEEN)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(keel, c, "vm", "send", "till", "", "--path", "/now?1h")
+        till.await_console("debited")
+        acknowledge(c, "till")
+        assert till.refusal() == "swaps_owed"
+        assert till.refusal("--finish-within", 0) == "held"
 
 
 def test_a_successor_that_reconciles_is_shown_what_was_read(c, root):

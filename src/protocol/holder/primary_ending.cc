@@ -22,7 +22,9 @@ EndFacts Primary::end_facts() const {
           .safe_to_end = declared::safe_to_end(environment),
           .is_job = declared::counts_as_job(environment),
           .exited_with_0 = state.exit == GuestExit{},
-          .had_sigterm = in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging),
+          // A holder of 0.6.0 records only the phase.
+          .had_sigterm =
+              debts_.had_sigterm() || in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging),
           .has_unread = !serves_http() && debts_.has_open_swaps(),
           .amid_request = is_amid_request(),
           .is_stray = debts_.stray().is_set()};
@@ -55,12 +57,13 @@ DebtReport Primary::report_at_rest() const {
 
 std::string Primary::command_to_acknowledge() {
   const uint64_t through = report_at_rest().through;
-  debts_.stray().note_shown(through);
+  debts_.note_shown(through, owing_.value_or(Owing{}));
   return fmt::format("`keel vm swaps {} --acknowledge {}`", local_.meta().name, through);
 }
 
 // A runner does not say in which order an epoch's requests came and went, so all of them count as open.
 void Primary::note_payment() {
+  debts_.note_payment();
   if (journal_.state().open.empty()) debts_.stray().set();
   last_paying_ticket_ = last_open_ticket();
 }
