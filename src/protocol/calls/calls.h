@@ -198,6 +198,7 @@ class Calls {
 
   // calls_keys.cc
   static std::string already_made(const Call& first);
+  CallError already_made_at(const std::string& outlet) const;
   std::string difference_from(const Call& first, const Call& call, const CallRequest& request) const;
   void reuse_key(Call first, Call call, const CallRequest& request, GuestCall news);
   // Makes it a resend of the first, if that is safe.
@@ -234,8 +235,10 @@ class Calls {
   bool has_its_turn(const Call& call);
   void dial(CallId id, CallOutlet& outlet);
   std::string why_no_resend(const Call& call, const CallOutlet* outlet) const;
-  bool has_dead_credentials(const Call& call) const;
   void send(const Call& call, CallOutlet& outlet);
+
+  // calls_attempts.cc
+  bool has_dead_credentials(const Call& call) const;
   void on_attempt(CallId id, Attempt attempt);
   void pause_after_failure(const Call& call, const Attempt& attempt);
   std::optional<Effect> effect_of(const Call& call, uint32_t status) const;  // Nothing if it is no outcome.
