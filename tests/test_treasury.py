@@ -89,8 +89,8 @@ class Operator:
             text = swap.get("value" if swap.get("key", "").startswith("POST ") else "key")
             if text:
                 self.record.owed.append((*f"{text}.credit".split(".")[:2], swap["outcome"]))
-            elif swap["unreported"]:  # The books of a program without a port must be checked as a whole.
-                self.record.in_doubt.update(books(self.c))
+            elif swap["unreported"]:  # Without a port, swaps are only counted. Its transfers come in turn.
+                self.record.in_doubt.update(list(books(self.c))[-1:])
         told = {entry[0] for entry in self.record.owed}
         self.bank.orders[:] = [order for order in self.bank.orders if order.split()[0] not in told]
         self.c.keel("vm", "swaps", payer.name, acknowledge=owed[-1]["id"])
