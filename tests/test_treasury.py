@@ -47,6 +47,7 @@ class Record:
     owed: list[tuple[str, str, str]] = field(default_factory=list)  # The transfer, the leg and the outcome.
     in_doubt: set[str] = field(default_factory=set)
     rough: list[tuple[float, float]] = field(default_factory=list)
+    abandoning: list[tuple[float, float]] = field(default_factory=list)  # These excuse no other failure.
     ends: Counter = field(default_factory=Counter)
 
 
@@ -54,7 +55,8 @@ def broken_promises(record, legs):
     told = {transfer for transfer, _, _ in record.owed} | record.in_doubt
 
     def met_a_rough_end(request):
-        return any(began <= request.ended and request.began <= ended for began, ended in record.rough)
+        times = record.rough + (record.abandoning if b'"abandoned"' in request.answer[1] else [])
+        return any(began <= request.ended and request.began <= ended for began, ended in times)
     broken = {
         "a leg was made twice": [name for name, made in legs.items() if max(made.values()) > 1],
         "a credit has no debit": [name for name, made in legs.items() if "debit" not in made],
@@ -132,9 +134,11 @@ class Operator:
             vm = self.c.vm(payer.name)
             return vm["state"] == "running" and not vm["owed_swaps"]
         wait_for(serves, f"{payer.name} to serve after: {way}", 120)
-        # A stopped program cannot finish its requests, and need not for a successor that reconciles.
-        if way in ROUGH or (way == "stopped" and payer.is_reconciling):
+        if way in ROUGH:
             self.record.rough.append((began, time.monotonic()))
+        # A stopped program cannot finish its requests, and need not for a successor that reconciles.
+        if way == "stopped" and payer.is_reconciling:
+            self.record.abandoning.append((began, time.monotonic()))
         return done.returncode
 
 
