@@ -1,7 +1,7 @@
 """Each program of guests/treasury is ended in ways drawn at random, under load and while hosts fail.
 
 The record of what clients and the operator were told is then checked against the banks' books.
-`--fault-seconds 100` makes a test go on for that long, which is enough for every way, and `--fault-seed`
+`--fault-seconds 100` makes a test go on for that long, and so try more ways, and `--fault-seed`
 chooses the ends and the faults.
 """
 
