@@ -1,5 +1,4 @@
 // Forks for each request, as inetd does. It is `between-requests`. /exit kills all the children that it has.
-#define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <signal.h>
 #include <stdio.h>
@@ -23,7 +22,7 @@ static void pay(const char* transfer, const char* leg) {
                            transfer, leg, now.tv_nsec, leg);
   const struct sockaddr_in outlet = loopback(port);
   const int fd = socket(AF_INET, SOCK_STREAM, 0);
-  if (connect(fd, &outlet, sizeof outlet) != 0) abort();
+  if (connect(fd, (const struct sockaddr*)&outlet, sizeof outlet) != 0) abort();
   dprintf(fd, "POST %s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", path, size, form);
   while (read(fd, response, sizeof response) > 0) continue;
   close(fd);
@@ -46,7 +45,8 @@ int main(void) {
   signal(SIGUSR1, SIG_IGN);
   const struct sockaddr_in address = loopback(8080);
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
-  if (bind(listener, &address, sizeof address) != 0 || listen(listener, 64) != 0) return 1;
+  if (bind(listener, (const struct sockaddr*)&address, sizeof address) != 0 || listen(listener, 64) != 0)
+    return 1;
   for (int fd; (fd = accept(listener, NULL, NULL)) >= 0; close(fd)) {
     if (fork() != 0) continue;
     signal(SIGUSR1, SIG_DFL);
