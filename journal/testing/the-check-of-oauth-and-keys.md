@@ -50,7 +50,7 @@ It broke connections before and after paying, and answered 401, 429, 502 and 503
 The last run of the first and of the third row was on 8446a7b1, after all the fixes. The judge caught each of nine forged records.
 With hosts of 0.6.0 it overlooked that release's known 422, its doubts about token requests, and its false `may_have_run`.
 The first such run failed because refresh tokens were sent twice. Below level 9 they are payments, as the manual says, and so are resent at an outlet with keys.
-For such clusters the rule now demands that all copies have one key. Nobody else has checked that change.
+For such clusters the rule now demands that all copies have one key. A developer (a model) checked that change against the manual: such a request is a keyed payment there, and the bank applies its key once.
 
 ## What else held
 
