@@ -25,3 +25,15 @@ The batch that was also copied in is tested on the store of releases, and not th
 
 One guess was wrong. `test_a_name_does_not_mean_a_deleted_vm_that_was_created_beside_a_fast_clock` does not make sure that the fast host sends a backup, so the reader
 had it wait for that. It waited in vain for two minutes, because Keel passes over a host whose clock is ahead. The change was dropped. Six VMs give a wrong choice its chance.
+
+## Later changes
+
+A third developer (a model) read these, which came after that reading. None checks less than before.
+
+| Change | Why it is as strict |
+|---|---|
+| A pause between the read and the payment, in `test_a_read_on_which_a_confirmed_payment_waits_outlasts_the_grace` | The checks are the same, and the race is now certain to be met |
+| Calls that reuse a key expect 504 where they expected 422 | Nothing may be sent, and the first outcome must stay, as before |
+| A keyed request's refusal expects `may_have_run: true`, and a trace `unknown` | The counts of runs are the same |
+| Each simulated VM's first program is a worker, and one scenario withdraws that | It would otherwise be a job, whose restart is refused before the scenario begins |
+| The simulated operator acknowledges a hold after a policy's restart too | Every order must still be answered |

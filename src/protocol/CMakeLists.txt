@@ -30,7 +30,7 @@ keel_library(keel_protocol
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES holder/clean_end_test.cc devices/debts_test.cc holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
+  SOURCES holder/clean_end_test.cc devices/debts_test.cc devices/unnamed_restarts_test.cc holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/awaited_pages_test.cc
           devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc

@@ -22,11 +22,11 @@ stand for releases that are no longer kept. A later root with that file is there
 
 So every disk that has had a later root counts as having forgotten, unless one of these shows otherwise:
 
-- The VM had only one release before 0.6.0, which noted that at its first restart.
+- The VM had only one release before 0.6.0, which noted that at its first restart. It must have had no failed restart before that either, since one takes no number and may have laid its root.
 - It has had only two, and the first one's listing still has the hash that names it.
 - This release has found either to hold, or has laid the disk's second root itself. It records that among the spent keys.
 
 **Cost.** That includes sound VMs which were restarted under 0.4.0 or 0.5.0. For good, a file that a root adds to a folder which had changed by the upgrade needs `--overwrite`. A folder does not show whether the guest or a root changed it.
 The first fix left these disks alone for that reason, but a refusal repeats no payment.
 
-**Tests.** `Release.ABatchThatAListingHasForgottenComesAgainOnlyIfItIsNamed`, and in tests/upgrade/test_old_roots.py its namesake and `test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches`.
+**Tests.** `EarlyReleases.IncludeOneThatFailedAndSoHasNoNumber`, `Release.ABatchThatAListingHasForgottenComesAgainOnlyIfItIsNamed`, and in tests/upgrade/test_old_roots.py its namesake and `test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches`.

@@ -47,7 +47,10 @@ UnnamedRestarts unnamed_restarts_in(const DeviceState& state) {
 uint64_t count_early_releases(const DeviceState& state) {
   const auto note = state.extensions.find({extension::kReleases, "replaced unseen"});
   const bool had_only_one = note != state.extensions.end() && note->second == encode(uint64_t{UINT64_MAX});
-  return had_only_one ? 1 : releases_in(state).last_number;
+  const uint64_t numbered = releases_in(state).last_number;
+  // A restart that failed has no number, and may have laid its root all the same.
+  if (unnamed_restarts_in(state).has_others) return std::max<uint64_t>(numbered, 2);
+  return had_only_one ? 1 : numbered;
 }
 
 void keep_unnamed_restarts(Journal& journal, bool is_named, bool under_way) {

@@ -148,20 +148,20 @@ TEST(Owed, ALibraryNeedsTwoReadsForAResponse) {
 
 // What a program does after it has read an outcome, and how it ends, must make no difference.
 TEST(Owed, AtEveryEndAnOutcomeIsEitherUnreadOrInTheRing) {
-  SCOPED_TRACE(testing::Message() << then << ' ' << end);
-  for (const std::string end : {"exit=0", "exit=1", "exit=143", "abort"}) {
-    SCOPED_TRACE(then + ' ' + end);
-    Caller vm({"open", "post=1", "open", "post=2", "read=20", "thread", "open", "post=3", "read", then, "end",
-               "await-term", end});
-    vm.decide(2);
-    vm.decide(3);
-    vm.await("Content-Length");
-    vm.terminate = 1;
-    vm.move();
-    EXPECT_THAT(vm.owed_at_end(), ElementsAre(1, 2));
-    EXPECT_THAT(vm.owing().list->consumed, ElementsAre(testing::Field(&OwedSwap::key, "k3")));
+  for (const std::string then : {"park", "spin", "close", "sleep=60000"}) {
+    for (const std::string end : {"exit=0", "exit=1", "exit=143", "abort"}) {
+      SCOPED_TRACE(testing::Message() << then << ' ' << end);
+      Caller vm({"open", "post=1", "open", "post=2", "read=20", "thread", "open", "post=3", "read", then,
+                 "end", "await-term", end});
+      vm.decide(2);
+      vm.decide(3);
+      vm.await("Content-Length");
+      vm.terminate = 1;
+      vm.move();
+      EXPECT_THAT(vm.owed_at_end(), ElementsAre(1, 2));
+      EXPECT_THAT(vm.owing().list->consumed, ElementsAre(testing::Field(&OwedSwap::key, "k3")));
+    }
   }
-}
 }
 
 TEST(Owed, TheNewestAreListedAndTheRestCounted) {
