@@ -147,6 +147,10 @@ def test_the_machine_that_serves_the_share_needs_no_mount(start_cluster):
     pay_and_back_up(c, "teller", 2)
 
 
+def test_a_folder_that_no_host_has_marked_yet_lists_as_empty(tmp_path):
+    assert keel("backup", "list", store=tmp_path)["vms"] == []
+
+
 def test_init_makes_no_folder(tmp_path):
     done = subprocess.run([BUILD / "bin/keel", "backup", "init", tmp_path / "absent"], capture_output=True)
     assert done.returncode != 0 and b"No such file" in done.stderr and not list(tmp_path.iterdir())

@@ -22,7 +22,8 @@ Result<History> open_by_id(ObjectStore& store, const VmFolder& likely) {
     const std::optional<VmFolder> vm = VmFolder::parse(folder);
     if (vm && vm->id == likely.id) return History::open(store, *vm);
   }
-  return history;
+  return History::open(store,
+                       likely);  // This fails if that was the bare folder of a share that has just gone.
 }
 
 // Whatever its labels are now, the VM may have been backed up once.

@@ -101,8 +101,9 @@ class FolderStore final : public ObjectStore {
     return true;
   }
 
+  // A command may look before the hosts have marked a new store.
   Result<std::vector<std::string>> folders(const std::string& prefix) override {
-    const Result<StoreFolder> root = enter();
+    const Result<StoreFolder> root = StoreFolder::open(root_);
     KEEL_TRY(root);
     return root->names_in(".").map([&](std::vector<std::string> names) {
       std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });

@@ -22,7 +22,7 @@ stand for releases that are no longer kept. A later root with that file is there
 
 So every disk that has had a later root counts as having forgotten, unless one of these shows otherwise:
 
-- The VM had only one release before 0.6.0, which noted that at its first restart. It must have had no failed restart before that either, since one takes no number and may have laid its root.
+- The VM had only one release before 0.6.0, which noted that at its first restart. This does not count if it had restarts below level 8 and one of its restarts has failed, since that takes no number and may have laid its root.
 - It has had only two, and the first one's listing still has the hash that names it.
 - This release has found either to hold, or has laid the disk's second root itself. It records that among the spent keys.
 

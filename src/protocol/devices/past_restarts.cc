@@ -59,6 +59,17 @@ std::optional<device::Restarted> find(const DeviceState& state, uint64_t id) {
   return recent != state.restarts.end() ? *recent : find_packed(state, id);
 }
 
+bool any_has_failed(const DeviceState& state) {
+  for (auto next = state.extensions.lower_bound({extension::kPastRestarts, ""});
+       next != state.extensions.end() && next->first.first == extension::kPastRestarts; ++next) {
+    const std::string_view entries = next->second;
+    for (size_t at = kEntryBytes - 1; at < entries.size(); at += kEntryBytes) {
+      if (entries[at] == kFailed) return true;
+    }
+  }
+  return std::ranges::any_of(state.restarts, [](const auto& past) { return !past.failure.empty(); });
+}
+
 Result<> make_room(Journal& journal) {
   const DeviceState& state = journal.state();
   if (count(state) >= kMost)

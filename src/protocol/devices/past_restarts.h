@@ -14,5 +14,6 @@ bool has_namesake(const DeviceState& state, uint64_t id);
 std::optional<device::Restarted> find(const DeviceState& state, uint64_t id);
 // Before each new restart, whose result may push out an older one. It fails once the VM has had too many.
 Result<> make_room(Journal& journal);
+bool any_has_failed(const DeviceState& state);
 
 }  // namespace keel::past_restarts

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/notes.h"
+#include "protocol/devices/past_restarts.h"
 #include "protocol/devices/releases.h"
 #include "protocol/program/environment.h"
 
@@ -49,7 +50,8 @@ uint64_t count_early_releases(const DeviceState& state) {
   const bool had_only_one = note != state.extensions.end() && note->second == encode(uint64_t{UINT64_MAX});
   const uint64_t numbered = releases_in(state).last_number;
   // A restart that failed has no number, and may have laid its root all the same.
-  if (unnamed_restarts_in(state).has_others) return std::max<uint64_t>(numbered, 2);
+  if (unnamed_restarts_in(state).has_others && past_restarts::any_has_failed(state))
+    return std::max<uint64_t>(numbered, 2);
   return had_only_one ? 1 : numbered;
 }
 
