@@ -117,3 +117,7 @@ These have failed now and then:
 `TheDelayBetweenSitesOutlastsFaultsAndSparesWhatStaysInOne` once waited 138 s for a connection. It first holds a datagram for an hour, and then shortens the delay. The relay keeps each link in order
 within a lane, so a connection that the kernel dealt to the datagram's lane waited behind it. That is one run in as many as there are lanes. A new delay between sites now starts the order afresh.
 The test is unchanged, and a new one tries a hundred flows.
+
+## Measured
+
+A warm run with the `timed` stage, in a fresh clone on 32 idle cores, took 1,101 s: 48 s to build, 718 s for the tests that run together, and 334 s for those that run alone.
