@@ -23,8 +23,8 @@ struct ImageSizes {
   uint32_t disk_pages = 0;
   uint32_t key_pages = 0;  // The room for idempotency keys and their replies.
 
-  // The state image has the devices' journal, a shelf for executables (devices/shelf.h), the console's older
-  // text, the inbox's tables (devices/table.h) and the room for keys. Only the first two are used below the
+  // The state image has the devices' journal, a shelf for executables (program/shelf.h), the console's older
+  // text, the inbox's tables (state/table.h) and the room for keys. Only the first two are used below the
   // seventh level.
   static constexpr uint32_t kStatePages = 64 * MiB / kPageSize;
   static constexpr uint32_t kShelfPages = 192 * MiB / kPageSize;

@@ -8,7 +8,7 @@
 
 #include "base/hash.h"
 #include "config/files.h"
-#include "protocol/devices/import.h"
+#include "protocol/holder/import.h"
 #include "vm/layout.h"
 
 namespace keel::cli {

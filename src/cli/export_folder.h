@@ -6,7 +6,7 @@
 #include "base/changes.h"
 #include "client/json.h"
 #include "os/descriptor.h"
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 
 namespace keel::cli {
 

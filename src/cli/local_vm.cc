@@ -1,7 +1,7 @@
 #include "cli/local_vm.h"
 
 #include "cli/core_file.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "vm/image_server.h"
 
 namespace keel::cli {

@@ -1,8 +1,8 @@
 // keel vm recover, and keel lease-store
 #include "cli/text.h"
 #include "cli/wait.h"
-#include "protocol/devices/import.h"
 #include "protocol/devices/inquiry.h"
+#include "protocol/holder/import.h"
 #include "protocol/records/salvage.h"
 #include "protocol/wire/reasons.h"
 

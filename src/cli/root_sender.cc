@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "protocol/limits.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::cli {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/cli.h"
-#include "protocol/devices/origin.h"
+#include "protocol/lineage/origin.h"
 
 namespace keel::cli {
 

@@ -8,7 +8,7 @@
 #include "cli/export_folder.h"
 #include "cli/text.h"
 #include "cli/wait.h"
-#include "protocol/devices/guest_sizes.h"
+#include "protocol/releases/guest_sizes.h"
 
 namespace keel::cli {
 namespace {

@@ -15,8 +15,8 @@
 #include "cli/wait.h"
 #include "config/files.h"
 #include "protocol/limits.h"
+#include "protocol/ports/program.h"
 #include "protocol/program/image_variables.h"
-#include "protocol/program/program.h"
 
 namespace keel::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "client/errors.h"
 #include "net/http_server.h"
 #include "net/test_support.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

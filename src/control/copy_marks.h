@@ -2,7 +2,7 @@
 // clusters to see (protocol/devices/inquiry.h), but a receiver of calls keeps none.
 #pragma once
 
-#include "protocol/devices/lineage.h"
+#include "protocol/lineage/lineage.h"
 #include "protocol/ports/lease_store.h"
 
 namespace keel::copy_marks {

@@ -5,8 +5,8 @@
 #include "protocol/calls/call_book.h"
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/inquiry.h"
+#include "protocol/devices/secrets.h"
 #include "protocol/devices/stream.h"
-#include "protocol/program/secrets.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

@@ -1,8 +1,8 @@
 // Finds out what a held copy could repeat, and lets it run if that is nothing or is accepted
-// (protocol/devices/origin.h).
+// (protocol/lineage/origin.h).
 #pragma once
 
-#include "protocol/devices/origin.h"
+#include "protocol/lineage/origin.h"
 #include "protocol/node.h"
 
 namespace keel {

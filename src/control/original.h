@@ -1,7 +1,7 @@
 // What this cluster can confirm about the VM that a copy was exported from.
 #pragma once
 
-#include "protocol/devices/origin.h"
+#include "protocol/lineage/origin.h"
 #include "protocol/node.h"
 
 namespace keel {

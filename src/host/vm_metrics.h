@@ -1,7 +1,7 @@
 // The metrics that name a VM. Only its primary gives them.
 #pragma once
 
-#include "protocol/holder/vm_counts.h"
+#include "protocol/usage/vm_counts.h"
 #include "protocol/wire/status.h"
 
 namespace keel::host {

@@ -3,16 +3,16 @@
 
 #include <algorithm>
 
-#include "protocol/calls/left_calls.h"
 #include "protocol/config.h"
 #include "protocol/flow/convoy.h"
 #include "protocol/flow/copy_budget.h"
 #include "protocol/flow/path.h"
-#include "protocol/holder/activity.h"
+#include "protocol/left_calls.h"
 #include "protocol/peers.h"
 #include "protocol/ports/ports.h"
 #include "protocol/records/directory.h"
 #include "protocol/timing.h"
+#include "protocol/usage/activity.h"
 
 namespace keel {
 

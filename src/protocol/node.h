@@ -7,11 +7,11 @@
 #include "protocol/calls/call_list.h"
 #include "protocol/config.h"
 #include "protocol/devices/debts.h"
-#include "protocol/devices/releases.h"
-#include "protocol/devices/state.h"
-#include "protocol/devices/unnamed_restarts.h"
-#include "protocol/holder/activity.h"
 #include "protocol/ports/ports.h"
+#include "protocol/releases/releases.h"
+#include "protocol/releases/unnamed_restarts.h"
+#include "protocol/state/state.h"
+#include "protocol/usage/activity.h"
 
 namespace keel {
 
@@ -161,7 +161,7 @@ class Node {
   // Both are safe to repeat. Parts count from 1, and `events` come from `imported_events`.
   void import_part(VmId vm, uint64_t number, Bytes changes, Callback<> done);
   void end_import(VmId vm, uint64_t parts, std::vector<DeviceEvent> events, Callback<> done);
-  // For a copy that is held (devices/origin.h). `amendment` runs before this returns, if at all.
+  // For a copy that is held (lineage/origin.h). `amendment` runs before this returns, if at all.
   void amend_import(VmId vm, const Amendment& amendment, Callback<> done);
 
  private:

@@ -15,7 +15,7 @@
 #include "net/socket.h"
 #include "net/timer.h"
 #include "os/descriptor.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "vm/image_server.h"
 #include "vm/kernel_interface.h"
 #include "vm/layout.h"

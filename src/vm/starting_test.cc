@@ -5,7 +5,7 @@
 #include <future>
 
 #include "os/scheduling.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "vm/layout.h"
 #include "vm/loader.h"
 #include "vm/testing/test_vm.h"

@@ -19,7 +19,7 @@ Sending the ties to the backups' memory would have spared the disks, but a power
 About 100 bytes more in a checkpoint that has one swap, and up to 256 KiB in the state image. The effect on a request's wait was not measured. It needs level 6.
 
 ## Test
-`test_a_trace_keeps_its_swaps_when_the_primary_crashes` in tests/test_trace.py, which now reads `swaps` and checks the outcomes too, and src/protocol/devices/ties_test.cc.
+`test_a_trace_keeps_its_swaps_when_the_primary_crashes` in tests/test_trace.py, which now reads `swaps` and checks the outcomes too, and src/protocol/usage/ties_test.cc.
 
 **Found afterwards** by the tester `crowds`, a model. With `trace-calls-a-refused-swap-applied`, a holder of 0.3.0 took a refusal and noted nothing, so the swap passed for applied. Ties now wait for level 6.
 With `trace-hides-swaps-past-16`, only the swaps that the timeline lists were tied. The tests are `test_no_swap_is_kept_for_a_trace_while_an_older_host_could_miss_its_refusal` and `SwapsThatTheTimelineOnlyCountsAreStillTied`.

@@ -6,7 +6,7 @@
 
 **Cause.** A copy's id was a hash of its whole archive, with the times. Ids were kept in rings.
 
-**Fix.** The disk keeps each request's name for life, with a hash of its target and contents, in the copy's own transaction (files/copy_names.h). Other contents under a used name are refused. The VM's state keeps the id of every restart (devices/past_restarts.h).
+**Fix.** The disk keeps each request's name for life, with a hash of its target and contents, in the copy's own transaction (files/copy_names.h). Other contents under a used name are refused. The VM's state keeps the id of every restart (releases/past_restarts.h).
 
 **Cost.** 16 bytes of the guest's disk for each copy, and up to as much again unused. A VM refuses its 262,145th restart. A guest with the kernel of 0.5.0 would repeat them, so an upgraded primary gives it none until it is restarted.
 

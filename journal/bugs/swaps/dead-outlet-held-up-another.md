@@ -7,7 +7,7 @@ Found by the tester `clients`, a model. Case: `a-dead-outlet-holds-up-payments-t
 **Cause.** While any swap was open, a second with no reply let in just one more request.
 
 **Fix.** Requests that wait for a dead outlet [give up their places](../guests/sleeping-handlers-ended-a-service.md) while memory lasts. The memory that this spares then goes only to
-a request that lacks some word which all the stuck ones have, in its path, its headers or the start of its body (`program/overtaking.h`). If that gets stuck too, the word no longer counts.
+a request that lacks some word which all the stuck ones have, in its path, its headers or the start of its body (`holder/overtaking.h`). If that gets stuck too, the word no longer counts.
 
 To refuse new swaps at a dead outlet would free their requests. But it would fail payments that now succeed once the bank is back, and could leave a transfer with its debit alone.
 

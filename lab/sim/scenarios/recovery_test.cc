@@ -1,7 +1,7 @@
 // What an operator does when more is lost than Keel survives by itself: docs/runbook.md.
 #include "control/rebalance.h"
 #include "control/rebuild.h"
-#include "protocol/devices/import.h"
+#include "protocol/holder/import.h"
 #include "protocol/records/salvage.h"
 #include "sim/scenarios/scenario.h"
 #include "storage/segments/layout.h"

@@ -5,7 +5,7 @@
 #include <bit>
 #include <map>
 
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "sim/check/audit.h"
 
 namespace keel::sim {

@@ -7,7 +7,7 @@
 #include "cli/root_sender.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::cli {

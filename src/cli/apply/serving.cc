@@ -7,7 +7,7 @@
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "net/timer.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/wire/reasons.h"
 

@@ -2,8 +2,8 @@
 
 #include "cli/poll.h"
 #include "cli/text.h"
+#include "protocol/ports/program.h"
 #include "protocol/program/declarations.h"
-#include "protocol/program/program.h"
 #include "protocol/program/restart_policy.h"
 
 namespace keel::cli {

@@ -4,13 +4,13 @@
 #include <set>
 
 #include "client/sha256.h"
+#include "protocol/devices/secrets.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/file_choices.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/image_variables.h"
 #include "protocol/program/outlets.h"
 #include "protocol/program/restart_policy.h"
-#include "protocol/program/secrets.h"
 #include "vm/services.h"
 
 namespace keel::host {

@@ -4,7 +4,7 @@
 #include "client/json.h"
 #include "control/import_review.h"
 #include "outlet/bank_json.h"
-#include "protocol/devices/import.h"
+#include "protocol/holder/import.h"
 
 namespace keel::host {
 

@@ -3,7 +3,7 @@
 #include "host/api/import_json.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
-#include "protocol/devices/shelf.h"
+#include "protocol/program/shelf.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::host {

@@ -3,7 +3,7 @@
 
 #include "host/api/environment.h"
 #include "host/api/root_program.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 #include "protocol/wire/status.h"
 
 namespace keel::host {

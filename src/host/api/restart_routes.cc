@@ -15,9 +15,9 @@
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "host/https_services.h"
-#include "protocol/devices/past_restarts.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
+#include "protocol/releases/past_restarts.h"
 #include "protocol/wire/reasons.h"
 #include "vm/loaded_arguments.h"
 

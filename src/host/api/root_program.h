@@ -3,7 +3,7 @@
 
 #include "files/parcel.h"
 #include "host/api/environment.h"
-#include "protocol/program/program.h"
+#include "protocol/ports/program.h"
 
 namespace keel::host {
 

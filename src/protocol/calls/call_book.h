@@ -4,7 +4,7 @@
 #include <set>
 
 #include "protocol/calls/call_print.h"
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/calls.h"
 
 namespace keel {

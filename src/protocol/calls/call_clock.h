@@ -9,7 +9,7 @@
 #pragma once
 
 #include "protocol/context.h"
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 
 namespace keel {
 

@@ -2,8 +2,8 @@
 
 #include "base/hash.h"
 #include "protocol/calls/call_text.h"
-#include "protocol/devices/notes.h"
 #include "protocol/limits.h"
+#include "protocol/state/notes.h"
 #include "protocol/wire/wire_schema.h"
 
 namespace keel {

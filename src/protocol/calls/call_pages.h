@@ -3,7 +3,7 @@
 #pragma once
 
 #include "protocol/calls/call_book.h"
-#include "protocol/devices/table.h"
+#include "protocol/state/table.h"
 
 namespace keel {
 

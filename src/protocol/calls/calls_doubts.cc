@@ -1,6 +1,6 @@
 // Calls whose outcome Keel cannot learn, and what operators see of calls.
 #include "protocol/calls/calls.h"
-#include "protocol/program/secrets.h"
+#include "protocol/devices/secrets.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

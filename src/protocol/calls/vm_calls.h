@@ -1,7 +1,7 @@
 // How a call to another VM appears at that VM's inbox.
 //
 // It has one name and number there for good, so any holder of the caller may send it again. Each request
-// lists the numbers that are open under its name (devices/awaited.h), and the callee keeps their replies for
+// lists the numbers that are open under its name (state/awaited.h), and the callee keeps their replies for
 // as long as they are listed. A number leaves the list only once the caller has committed the call's end.
 //
 // When no later request brings that news, the callee asks for it. So the caller keeps nothing about calls

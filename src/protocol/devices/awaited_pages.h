@@ -4,7 +4,7 @@
 // nothing. A reply that stays for long is moved to the end, once it holds up enough that have been released.
 #pragma once
 
-#include "protocol/devices/table.h"
+#include "protocol/state/table.h"
 
 namespace keel {
 

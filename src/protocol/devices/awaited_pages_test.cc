@@ -1,7 +1,7 @@
 #include <random>
 
-#include "protocol/devices/import.h"
 #include "protocol/devices/test_inbox.h"
+#include "protocol/holder/import.h"
 #include "protocol/limits.h"
 
 namespace keel {

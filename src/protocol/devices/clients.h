@@ -3,7 +3,7 @@
 // be in the journal, where a holder of 0.4.0 looks for it.
 #pragma once
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 
 namespace keel {
 

@@ -3,7 +3,7 @@
 // only for whoever asks. Below the seventh level there is no ring, and offsets mean nothing.
 #pragma once
 
-#include "protocol/program/secrets.h"
+#include "protocol/devices/secrets.h"
 
 namespace keel {
 

@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "protocol/devices/import.h"
-#include "protocol/devices/test_image.h"
+#include "protocol/holder/import.h"
+#include "protocol/state/test_image.h"
 
 namespace keel {
 namespace {

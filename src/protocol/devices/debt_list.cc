@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/protobuf.h"
-#include "protocol/program/secrets.h"
+#include "protocol/devices/secrets.h"
 
 namespace keel {
 

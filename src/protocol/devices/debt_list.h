@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "protocol/devices/extension_kinds.h"
-#include "protocol/devices/journal.h"
+#include "protocol/state/extension_kinds.h"
+#include "protocol/state/journal.h"
 
 namespace keel {
 

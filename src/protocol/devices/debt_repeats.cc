@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/protobuf.h"
-#include "protocol/devices/extension_kinds.h"
+#include "protocol/state/extension_kinds.h"
 
 namespace keel {
 

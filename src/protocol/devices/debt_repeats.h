@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 
 namespace keel {
 

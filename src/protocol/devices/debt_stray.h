@@ -6,7 +6,7 @@
 // that.
 #pragma once
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 
 namespace keel {
 

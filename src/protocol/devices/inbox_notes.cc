@@ -1,7 +1,7 @@
 #include "protocol/devices/inbox_notes.h"
 
-#include "protocol/devices/notes.h"
 #include "protocol/limits.h"
+#include "protocol/state/notes.h"
 
 namespace keel {
 namespace {

@@ -1,7 +1,7 @@
 // What an inbox keeps in Extension events, which a holder of an older release only carries along.
 #pragma once
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 
 namespace keel::inbox_notes {
 

@@ -4,8 +4,8 @@
 
 #include <numeric>
 
-#include "protocol/devices/import.h"
 #include "protocol/devices/test_inbox.h"
+#include "protocol/holder/import.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 

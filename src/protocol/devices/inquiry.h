@@ -2,7 +2,7 @@
 // of `open`.
 #pragma once
 
-#include "protocol/devices/origin.h"
+#include "protocol/lineage/origin.h"
 
 namespace keel {
 

@@ -1,8 +1,8 @@
 #include "protocol/devices/key_table.h"
 
-#include "protocol/devices/notes.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/state/notes.h"
 #include "protocol/timing.h"
 #include "protocol/wire/key_binding.h"
 #include "protocol/wire/wire_schema.h"

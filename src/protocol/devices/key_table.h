@@ -15,8 +15,8 @@
 #pragma once
 
 #include "protocol/devices/key_takers.h"
-#include "protocol/devices/table.h"
 #include "protocol/limits.h"
+#include "protocol/state/table.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {

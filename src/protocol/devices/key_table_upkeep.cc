@@ -1,6 +1,6 @@
 // The keys' clock, and getting back the room of those that have expired.
 #include "protocol/devices/key_table.h"
-#include "protocol/devices/notes.h"
+#include "protocol/state/notes.h"
 
 namespace keel {
 namespace {

@@ -4,7 +4,7 @@
 // took most of it (the summary of Misra and Gries), and those go when the stretch does.
 #pragma once
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {

@@ -2,8 +2,8 @@
 #include "protocol/devices/paged_clients.h"
 
 #include "protocol/devices/inbox_notes.h"
-#include "protocol/devices/notes.h"
 #include "protocol/limits.h"
+#include "protocol/state/notes.h"
 #include "protocol/wire/senders.h"
 
 namespace keel {

@@ -1,8 +1,8 @@
 // What inbox_test.cc does not reach: the move to pages, the shares, and crashes between two settlings.
 #include <random>
 
-#include "protocol/devices/import.h"
 #include "protocol/devices/test_inbox.h"
+#include "protocol/holder/import.h"
 #include "protocol/limits.h"
 
 namespace keel {

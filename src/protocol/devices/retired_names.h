@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/hash.h"
-#include "protocol/devices/table.h"
+#include "protocol/state/table.h"
 
 namespace keel {
 

@@ -5,8 +5,8 @@
 #pragma once
 
 #include "base/lifetime.h"
-#include "protocol/devices/state.h"
 #include "protocol/replica/replica.h"
+#include "protocol/state/state.h"
 
 namespace keel {
 

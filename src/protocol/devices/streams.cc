@@ -1,7 +1,7 @@
 #include "protocol/devices/streams.h"
 
-#include "protocol/devices/lineage.h"
-#include "protocol/devices/ties.h"
+#include "protocol/lineage/lineage.h"
+#include "protocol/usage/ties.h"
 
 namespace keel {
 

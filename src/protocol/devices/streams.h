@@ -1,8 +1,8 @@
 // A primary's streams, one for each outlet. None waits for another, except after a forced recovery.
 #pragma once
 
-#include "protocol/devices/journal.h"
 #include "protocol/devices/stream.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/status.h"
 
 namespace keel {

@@ -3,7 +3,7 @@
 
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/inbox_tables.h"
-#include "protocol/devices/test_image.h"
+#include "protocol/state/test_image.h"
 
 namespace keel {
 

@@ -1,6 +1,6 @@
 #include "protocol/devices/used_numbers.h"
 
-#include "protocol/devices/notes.h"
+#include "protocol/state/notes.h"
 
 namespace keel {
 

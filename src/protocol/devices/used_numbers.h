@@ -6,8 +6,8 @@
 
 #include <deque>
 
-#include "protocol/devices/table.h"
 #include "protocol/ports/kernel_notes.h"
+#include "protocol/state/table.h"
 
 namespace keel {
 

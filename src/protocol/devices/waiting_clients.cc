@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/devices/extension_kinds.h"
 #include "protocol/limits.h"
+#include "protocol/state/extension_kinds.h"
 #include "protocol/wire/senders.h"
 
 namespace keel {

@@ -6,7 +6,7 @@
 // that there is only the journal, and when its room is used the guest waits.
 #pragma once
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {

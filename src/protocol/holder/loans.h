@@ -2,7 +2,7 @@
 // open calls may all be held by work which waits, by way of those VMs, for one more call to get in or out.
 //
 // So work that waits lends what it holds, to the call that it waits for (calls/wait_graph.h):
-// - A call in the inbox gets a place beyond the concurrency, by the rules of program/places.h.
+// - A call in the inbox gets a place beyond the concurrency, by the rules of holder/places.h.
 // - A borrower that calls in its turn gives that place up. It gets its answer once there is a place again.
 // - A write that the kernel holds gets room beyond its outlet's share (ports/kernel_notes.h).
 // One call that has not run gets `not-sent` if the service stands still with no place left to lend, or with
@@ -12,8 +12,8 @@
 #pragma once
 
 #include "protocol/calls/call_cycles.h"
-#include "protocol/program/places.h"
-#include "protocol/program/request_words.h"
+#include "protocol/holder/places.h"
+#include "protocol/holder/request_words.h"
 
 namespace keel {
 

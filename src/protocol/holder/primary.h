@@ -5,15 +5,15 @@
 #include "protocol/calls/call_list.h"
 #include "protocol/devices/debts.h"
 #include "protocol/devices/inbox.h"
-#include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
-#include "protocol/devices/unnamed_restarts.h"
 #include "protocol/holder/clean_end.h"
 #include "protocol/holder/deletion.h"
 #include "protocol/holder/lobby.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/restart.h"
 #include "protocol/program/copy_verdict.h"
+#include "protocol/releases/releases.h"
+#include "protocol/releases/unnamed_restarts.h"
 
 namespace keel {
 

@@ -1,8 +1,8 @@
 // When a primary gives its guest the requests that wait in the inbox.
 #include "protocol/calls/calls.h"
 #include "protocol/holder/loans.h"
+#include "protocol/holder/overtaking.h"
 #include "protocol/holder/primary.h"
-#include "protocol/program/overtaking.h"
 
 namespace keel {
 namespace {

@@ -1,10 +1,10 @@
 // An import is a run of ordinary checkpoints, so it is replicated, paced and failed over like a guest's work.
 #include "protocol/calls/calls.h"
-#include "protocol/devices/import.h"
-#include "protocol/devices/lineage.h"
-#include "protocol/devices/recovered_memory.h"
 #include "protocol/devices/used_numbers.h"
+#include "protocol/holder/import.h"
 #include "protocol/holder/primary.h"
+#include "protocol/lineage/lineage.h"
+#include "protocol/lineage/recovered_memory.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

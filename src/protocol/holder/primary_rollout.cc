@@ -1,6 +1,6 @@
 // Fencing a VM against a rollout's earlier commands.
 #include "protocol/holder/primary.h"
-#include "protocol/program/rollout_mark.h"
+#include "protocol/releases/rollout_mark.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

@@ -2,10 +2,10 @@
 #include "protocol/holder/restart.h"
 
 #include "protocol/calls/calls.h"
-#include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/releases/runs.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

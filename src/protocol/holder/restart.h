@@ -1,4 +1,4 @@
-// Replaces a VM's program: a stop and a start, in the phases of devices/releases.h.
+// Replaces a VM's program: a stop and a start, in the phases of releases/releases.h.
 //
 // Invariants:
 // - Before `stopping`, the old program has noticed nothing. After it, its memory is never resumed.
@@ -13,9 +13,9 @@
 
 #include <variant>
 
-#include "protocol/devices/releases.h"
 #include "protocol/holder/clean_end.h"
-#include "protocol/program/program_trial.h"
+#include "protocol/holder/program_trial.h"
+#include "protocol/releases/releases.h"
 
 namespace keel {
 

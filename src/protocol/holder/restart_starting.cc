@@ -1,10 +1,10 @@
 // How a restart starts the new program, or else the old release again: the phases from `staging` on.
 #include "protocol/devices/console.h"
-#include "protocol/devices/guest_sizes.h"
-#include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/releases/guest_sizes.h"
+#include "protocol/releases/runs.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

@@ -2,8 +2,8 @@
 // again, so that is said only where the record is known to be whole.
 #pragma once
 
-#include "protocol/devices/state.h"
 #include "protocol/records/record.h"
+#include "protocol/state/state.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {

@@ -3,8 +3,8 @@
 // it claims and fences. A takeover can do without either.
 #pragma once
 
-#include "protocol/devices/journal.h"
 #include "protocol/replica/replica.h"
+#include "protocol/state/journal.h"
 
 namespace keel {
 

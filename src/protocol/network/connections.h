@@ -5,8 +5,8 @@
 
 #include <map>
 
-#include "protocol/devices/journal.h"
 #include "protocol/network/filter.h"
+#include "protocol/state/journal.h"
 
 namespace keel::network {
 

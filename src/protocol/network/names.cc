@@ -1,7 +1,7 @@
 #include "protocol/network/names.h"
 
-#include "protocol/devices/extension_kinds.h"
-#include "protocol/devices/notes.h"
+#include "protocol/state/extension_kinds.h"
+#include "protocol/state/notes.h"
 
 namespace keel {
 

@@ -7,9 +7,9 @@
 
 #include "base/lifetime.h"
 #include "base/time.h"
-#include "protocol/devices/journal.h"
 #include "protocol/network/dns.h"
 #include "protocol/network/filter.h"
+#include "protocol/state/journal.h"
 
 namespace keel::network {
 

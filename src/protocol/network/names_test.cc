@@ -6,8 +6,8 @@
 
 #include <numeric>
 
-#include "protocol/devices/test_image.h"
 #include "protocol/network/test_packets.h"
+#include "protocol/state/test_image.h"
 
 namespace keel::network::test {
 namespace {

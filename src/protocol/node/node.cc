@@ -4,13 +4,13 @@
 
 #include "base/growth.h"
 #include "protocol/devices/console.h"
-#include "protocol/devices/guest_sizes.h"
-#include "protocol/devices/runs.h"
+#include "protocol/holder/places.h"
 #include "protocol/limits.h"
 #include "protocol/node/parts.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/image_variables.h"
-#include "protocol/program/places.h"
+#include "protocol/releases/guest_sizes.h"
+#include "protocol/releases/runs.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {

@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "base/overloaded.h"
-#include "protocol/devices/import.h"
+#include "protocol/holder/import.h"
 #include "protocol/records/names.h"
 
 namespace keel {

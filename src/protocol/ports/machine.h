@@ -11,11 +11,11 @@
 #include "base/changes.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "protocol/devices/shelf.h"
 #include "protocol/ports/disk_snapshot.h"
 #include "protocol/ports/guest_calls.h"
 #include "protocol/ports/outlet.h"
 #include "protocol/ports/owed.h"
+#include "protocol/program/shelf.h"
 
 namespace keel {
 

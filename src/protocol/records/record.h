@@ -72,7 +72,7 @@ struct Goal {
 struct VmRecord {
   std::string name;
   VmId id;
-  ImageSizes sizes;  // They can grow. A guest keeps those that it was loaded with (devices/guest_sizes.h).
+  ImageSizes sizes;  // They can grow. A guest keeps those that it was loaded with (releases/guest_sizes.h).
   Generation generation;
   HostId holder;
   Life holder_life;             // Tells a claimant its own claim from that of its earlier life.

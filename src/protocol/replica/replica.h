@@ -11,9 +11,9 @@
 #pragma once
 
 #include "base/lifetime.h"
-#include "protocol/lease/grants.h"
 #include "protocol/ports/disk_snapshot.h"
 #include "protocol/replica/doubts.h"
+#include "protocol/replica/grants.h"
 #include "protocol/replica/log.h"
 #include "protocol/replica/mender.h"
 

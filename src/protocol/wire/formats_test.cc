@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "protocol/devices/journal.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/wire.h"
 #include "protocol/wire/wire_schema.h"
 

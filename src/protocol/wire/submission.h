@@ -18,7 +18,7 @@ namespace keel {
 // The one name that is nobody's: each owner has its own numbers and replies under it.
 inline constexpr std::string_view kCommonClient = "keel";
 
-// The numbers whose replies one sender still awaits. See devices/awaited.h.
+// The numbers whose replies one sender still awaits. See state/awaited.h.
 struct Awaits {
   uint64_t session = 0;           // The sender draws it at random.
   uint64_t serial = 0;            // Rises with each change of its list.

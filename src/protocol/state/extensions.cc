@@ -1,0 +1,42 @@
+#include "protocol/state/extensions.h"
+
+#include <algorithm>
+
+namespace keel {
+
+void Extensions::index() {
+  for (auto entry = begin(); entry != end(); ++entry) {
+    const uint32_t kind = entry->first.first;
+    if (firsts_.empty() || firsts_.back().kind != kind) firsts_.push_back({kind, entry});
+  }
+}
+
+void Extensions::set(Name name, std::string value) {
+  const uint32_t kind = name.first;
+  const auto first = std::ranges::lower_bound(firsts_, kind, {}, &First::kind);
+  if (!value.empty()) {
+    const const_iterator entry = all_.insert_or_assign(std::move(name), std::move(value)).first;
+    if (first == firsts_.end() || first->kind != kind) return void(firsts_.insert(first, {kind, entry}));
+    if (entry->first < first->entry->first) first->entry = entry;
+    return;
+  }
+  const const_iterator entry = find(name);
+  if (entry == end()) return;
+  if (entry == first->entry && (++first->entry == end() || first->entry->first.first != kind))
+    firsts_.erase(first);
+  all_.erase(entry);
+}
+
+Extensions::const_iterator Extensions::lower_bound(const Name& name) const {
+  const auto first = std::ranges::lower_bound(firsts_, name.first, {}, &First::kind);
+  if (first == firsts_.end()) return end();
+  return first->kind > name.first || name <= first->entry->first ? first->entry : all_.lower_bound(name);
+}
+
+Extensions::const_iterator Extensions::find(const Name& name) const {
+  if (!std::ranges::binary_search(firsts_, name.first, {}, &First::kind)) return end();
+  const const_iterator entry = lower_bound(name);
+  return entry != end() && entry->first == name ? entry : end();
+}
+
+}  // namespace keel
