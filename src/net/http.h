@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "base/result.h"
 
 namespace keel {
+
+class TlsStream;
 
 using HttpFields = std::map<std::string, std::string, std::less<>>;
 using HttpFieldList = std::vector<std::pair<std::string, std::string>>;  // As they were sent, in order.
@@ -26,6 +29,8 @@ struct HttpResponse {
   HttpBodySource stream;  // For a server: sent in place of `body`.
   // For a server: the status line and all the fields but Connection, in place of those that it would write.
   std::string head;
+  // For a server of HTTP/1.1: it sends nothing, and gives the connection to this, with its socket detached.
+  std::function<void(std::unique_ptr<TlsStream>)> take_over;
 };
 
 // Percent-encodes one path segment or query value.

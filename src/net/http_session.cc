@@ -82,17 +82,17 @@ HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_p
     : executor_(executor),
       options_(options),
       close_(std::move(close)),
-      stream_(tls, std::move(socket)),
-      line_(new Line{stream_.socket().descriptor()}),
+      stream_(std::make_unique<TlsStream>(tls, std::move(socket))),
+      line_(new Line{stream_->socket().descriptor()}),
       active_at_(steady_now()) {
-  stream_.accept(true, [this, for_anyone = tls.is_for_anyone()](const Result<>& greeted) {
+  stream_->accept(true, [this, for_anyone = tls.is_for_anyone()](const Result<>& greeted) {
     if (!greeted) return this->close();
     if (for_anyone) {
       stranger_ =
-          std::make_shared<Stranger>(Stranger{peer_ip(stream_.socket()), stream_.peer_certificates()});
+          std::make_shared<Stranger>(Stranger{peer_ip(stream_->socket()), stream_->peer_certificates()});
       reader_.keep_fields();
     }
-    caller_ = for_anyone ? Identity{.role = Role::client} : stream_.peer();
+    caller_ = for_anyone ? Identity{.role = Role::client} : stream_->peer();
     if (caller_ && (caller_->role == Role::operator_ || caller_->role == Role::host))
       reader_.allow_longer_line(kOperatorsQuery);
     phase_ = Phase::reading;
@@ -127,7 +127,7 @@ std::function<void(T)> HttpSession::reply_to(std::function<void(T)> take) {
 
 void HttpSession::read_later() {
   if (std::exchange(read_pending_, true)) return;
-  stream_.socket().when_readable([this] {
+  stream_->socket().when_readable([this] {
     read_pending_ = false;
     read();
   });
@@ -141,7 +141,7 @@ void HttpSession::read() {
     return;
   }
   if (phase_ == Phase::discarding) {
-    const ssize_t got = ::recv(stream_.socket().descriptor(), nullptr, MiB, MSG_TRUNC);
+    const ssize_t got = ::recv(stream_->socket().descriptor(), nullptr, MiB, MSG_TRUNC);
     return got > 0 || (got < 0 && errno == EAGAIN) ? read_later() : close();
   }
   active_at_ = steady_now();
@@ -222,14 +222,14 @@ void HttpSession::handle() {
   request_.executor = executor_;
   request_.place = place_.value_or(nullptr);
   if (!options_.handled_in_place || !options_.handled_in_place(request_))
-    request_.unread_for = since_last_arrival(stream_.socket().descriptor());
+    request_.unread_for = since_last_arrival(stream_->socket().descriptor());
   request_.caller_has_left = [line = line_] { return line->closed(); };
   request_.watch_caller = [line = line_] { line->watch(Watch::closely); };
   const Role role = request_.caller.role;
   if (steady_now() >= answered_at_ + kLeastRetransmission && request_.method != "GET" &&
       (role == Role::operator_ || role == Role::host)) {
     auto probe = lifetime_.guard([this] {
-      if (phase_ == Phase::answering && !writer_.busy()) stream_.ping();
+      if (phase_ == Phase::answering && !writer_.busy()) stream_->ping();
       --line_->unsent_probes;
     });
     request_.watch_caller = [line = line_, executor = executor_, probe] {
@@ -264,6 +264,7 @@ void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
 void HttpSession::answer(HttpResponse response) {
   request_.method.clear();  // Until the next head has been read.
   line_->watch(Watch::loosely);
+  if (response.take_over) return hand_over(response);
   answered_at_ = steady_now();
   const std::string head = head_of(response, chunked_, keep_alive_);
   if (!head_only_) source_ = std::move(response.stream);
@@ -272,6 +273,14 @@ void HttpSession::answer(HttpResponse response) {
     if (!sent) return close();
     source_ ? stream_next() : answered();
   });
+}
+
+// The session ends first, so that no other thread asks about a descriptor that the taker has closed.
+void HttpSession::hand_over(const HttpResponse& response) {
+  std::unique_ptr<TlsStream> stream = std::move(stream_);
+  stream->socket().detach();
+  close();
+  response.take_over(std::move(stream));
 }
 
 // Always on a new turn, so that a source which answers at once neither recurses nor holds the thread.
@@ -302,7 +311,7 @@ void HttpSession::answered() {
   source_ = {};
   active_at_ = steady_now();
   // Closing with a refused body unread would reset the connection, and the client might lose the answer.
-  if (!keep_alive_) stream_.end_output();
+  if (!keep_alive_) stream_->end_output();
   phase_ = keep_alive_ ? Phase::reading : Phase::discarding;
   if (!read_pending_) run_soon(executor_, lifetime_.guard([this] { read(); }));
 }

@@ -36,6 +36,7 @@ class HttpSession {
   void handle();
   void refuse(const Refusal& refusal, bool read_whole = false);
   void answer(HttpResponse response);
+  void hand_over(const HttpResponse& response);
   void stream_next();
   void answered();
   void close();
@@ -45,10 +46,10 @@ class HttpSession {
   const Executor executor_;
   const HttpServerOptions& options_;
   const std::function<void()> close_;
-  TlsStream stream_;
+  std::unique_ptr<TlsStream> stream_;
   const std::shared_ptr<Line> line_;
-  HttpReader reader_{stream_, HttpReader::Kind::request};
-  HttpWriter writer_{stream_};
+  HttpReader reader_{*stream_, HttpReader::Kind::request};
+  HttpWriter writer_{*stream_};
   Result<Identity> caller_;
   std::shared_ptr<const Stranger> stranger_;
   Phase phase_ = Phase::greeting;
