@@ -6,7 +6,7 @@ include(cmake/Targets.cmake)
 
 # scripts/check_layers.py says which folder may include which.
 foreach(folder
-    src/base src/tcp src/protocol src/protocol/network src/control src/storage src/files guest src/vm src/net src/etcd src/backup src/config src/client src/tunnel
+    src/base src/tcp src/protocol src/control src/storage src/files guest src/vm src/net src/etcd src/backup src/config src/client src/tunnel
     src/outlet src/gateway src/setup src/host src/bank src/cli
     examples/guests/settle examples/guests/ledger
     lab/guests/load lab/guests/testing lab/storage_bench lab/tcp_rig lab/cluster lab/bench lab/cli

@@ -84,6 +84,14 @@ ConsoleFilesConfig read_console(const TomlTable& in) {
   return console;
 }
 
+std::string read_tun_device(const TomlTable& in) {
+  constexpr size_t kLongestDeviceName = 15;  // Linux's limit.
+  std::string name = in.name("tun_device");
+  if (name.size() > kLongestDeviceName)
+    in.reject("tun_device", fmt::format("must have at most {} characters", kLongestDeviceName));
+  return name;
+}
+
 HostConfig read_host_config(const TomlTable& in) {
   HostConfig config{.name = {in.name("name")},
                     .site = in.has("site") ? in.name("site") : "",
@@ -155,6 +163,7 @@ std::string to_toml(const HostConfig& config) {
   for (const auto& [name, outlet] : config.outlets) out += heading_of(name) + to_toml(outlet);
   for (const auto& [name, outlet] : config.http_outlets) out += heading_of(name) + to_toml(outlet);
   for (const auto& [name, outlet] : config.vm_outlets) out += heading_of(name) + to_toml(outlet);
+  if (!config.tun_device.empty()) out += "\n[network]\n" + line("tun_device", config.tun_device);
   if (config.backup) out += "\n" + to_toml(*config.backup);
   if (config.memory_mib || config.disk_mib || config.poll_us) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);
@@ -195,6 +204,7 @@ void read_tuning(const TomlTable& root, HostConfig& config) {
   config.log_mib = storage.within<uint64_t>("log_mib", 16, 65'536, config.log_mib);
   storage.within<uint64_t>("bulk_mib", 32, 1'048'576, 32);  // Earlier releases wrote it into every file.
   config.scrub_mib_per_s = storage.within<uint64_t>("scrub_mib_per_s", 1, 10'000, config.scrub_mib_per_s);
+  if (root.has("network")) config.tun_device = read_tun_device(root.table("network"));
   if (root.has("backup")) config.backup = read_backup(root.table("backup"));
 }
 

@@ -72,7 +72,8 @@ struct HostConfig {
   std::optional<BackupConfig> backup;
   std::optional<Address> gateway_address;
   std::optional<std::filesystem::path> gateway_certificate, gateway_key;  // By default, the host's own.
-  std::filesystem::path file;                                             // That it was read from.
+  std::string tun_device;      // For guests' packets. Empty if the host has only tunnels.
+  std::filesystem::path file;  // That it was read from.
 };
 
 Result<HostConfig> load_host_config(const std::filesystem::path& file);

@@ -120,7 +120,7 @@ Control::Control(ControlConfig config, Node& node, Ports ports)
     : parts_(new Parts{std::move(config),
                        node,
                        {ports.clock, ports.network, ports.store, node.leases(), ports.machines, ports.outlets,
-                        ports.observer, ports.evidence, ports.pulse}}) {
+                        ports.observer, ports.evidence, ports.pulse, ports.resolver}}) {
   parts_->keep_registered();
 }
 

@@ -31,6 +31,11 @@ HostRecord parse(json in) {
   if (!boost::describe::enum_from_string(take(in, "mode").get<std::string>().c_str(), record.mode)) {
     throw std::invalid_argument("its mode is unknown");
   }
+  for (const json& text : take_or(in, "addresses", {})) {
+    const Result<network::Ipv4> address = network::parse_ipv4(text.get<std::string>());
+    if (!address) throw std::invalid_argument(address.error().message);
+    record.addresses.insert(*address);
+  }
   record.version = take_or(in, "version", record.version);
   record.unknown = stored_json::to_unknown(in);
   return record;
@@ -72,6 +77,8 @@ std::string encode_host(const HostRecord& record) {
              {"version", record.version}};
   if (!record.site.empty()) known["site"] = record.site;
   if (record.site_lost) known["site_lost"] = true;
+  for (const network::Ipv4 address : record.addresses)
+    known["addresses"].push_back(network::to_text(address));
   return stored_json::join(known, stored_json::from_unknown(record.unknown));
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "protocol/network/ipv4.h"
 #include "protocol/records/life_record.h"
 
 namespace keel {
@@ -32,6 +33,7 @@ struct HostRecord {
   std::string unknown;                  // The fields of later versions (stored_json.h).
   std::string site;                     // Empty if its configuration names none.
   bool site_lost = false;               // An operator has declared so. A host that runs takes that back.
+  network::ClusterAddresses addresses;  // Of all its interfaces, when its daemon started.
 
   bool operator==(const HostRecord&) const = default;
 };

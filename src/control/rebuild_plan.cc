@@ -177,6 +177,15 @@ Labels latest_labels(const VmRecord* record, const std::vector<Found>& replicas)
   return labels;
 }
 
+network::Rules latest_rules(const VmRecord* record, const std::vector<Found>& replicas) {
+  RulesChange latest;
+  if (record != nullptr) latest = {record->generation, record->revision, record->goal.network};
+  for (const Found& each : replicas) {
+    if (each.replica->rules_change.follows(latest)) latest = each.replica->rules_change;
+  }
+  return latest.rules;
+}
+
 bool lacks_majority(const VmRecord& record) {
   return std::ranges::count(record.members, kNoReplica, &Member::replica) > 1;
 }
@@ -243,6 +252,7 @@ struct Planner {
     record.goal = {.run =
                        !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
     record.goal.labels = latest_labels(known ? &*old : nullptr, traces.witnesses);
+    record.goal.network = latest_rules(known ? &*old : nullptr, traces.witnesses);
     if (known) record.goal.prefer_site = old->goal.prefer_site;
     if (known) record.goal.replaced_by = old->goal.replaced_by;
     if (record.goal.replaced_by.empty() && copies.contains(record.id))

@@ -23,11 +23,11 @@ keel_library(keel_host
     api/on_holder.cc api/program_json.cc api/restart_routes.cc api/rollout_routes.cc
     api/spool.cc api/swap_routes.cc api/views.cc api/vm_routes.cc api/vm_view.cc
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
-    threaded_store.cc
+    packet_edge.cc resolver.cc threaded_store.cc
     api/hostname_routes.cc front_door.cc
     api/backup_routes.cc api/backup_view.cc background_pool.cc backups.cc label_keeper.cc
   DEPS
-    keel_backup keel_control keel_gateway keel_host_common keel_storage
+    keel_backup keel_control keel_gateway keel_host_common keel_storage keel_tunnel
     keel_revocation_file prometheus-cpp::core spdlog::spdlog)
 
 # The live page is compiled in, so that keeld is one file.

@@ -73,12 +73,14 @@ void AddressBook::notice(const Message& message) {
   std::visit(
       [this](const auto& chosen) {
         if constexpr (requires { chosen.record; }) {
-          for (const HostId& host : chosen.record.hosts()) {
-            if (!records_.contains(host)) seek(host);
-          }
+          for (const HostId& host : chosen.record.hosts()) expect(host);
         }
       },
       message);
+}
+
+void AddressBook::expect(const HostId& host) {
+  if (!records_.contains(host)) seek(host);
 }
 
 const HostRecord* AddressBook::find(const HostId& host) const {

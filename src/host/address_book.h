@@ -30,6 +30,7 @@ class AddressBook : public Network {
   void tick();
   // Looks up the hosts of a VM that a message introduces, so that no failover has to begin with that.
   void notice(const Message& message);
+  void expect(const HostId& host);  // Likewise, for one to which this host may soon send.
   const HostRecord* find(const HostId& host) const;
   const std::map<HostId, HostRecord>& records() const { return records_; }
   // Asks the lease store if the host is not known yet.

@@ -23,6 +23,8 @@
 #include "host/front_door.h"
 #include "host/lives.h"
 #include "host/oversight.h"
+#include "host/packet_edge.h"
+#include "host/resolver.h"
 #include "host/threaded_store.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"
@@ -89,7 +91,8 @@ HostRecord describe_host(const HostConfig& config) {
           .memory_bytes = config.memory_mib.value_or(memory / MiB * kPercentForVms / 100) * MiB,
           .disk_bytes = config.disk_mib.value_or(disk / MiB / 2) * MiB,
           .most_replicas = descriptor_shares().replicas,
-          .site = config.site};
+          .site = config.site,
+          .addresses = interface_addresses()};
 }
 
 // An upgrade replaces the file while this daemon runs, and the new runner may not work with it. So the old
@@ -145,6 +148,7 @@ class Daemon : Observer {
     for (IoThread& thread : clients_) thread.stop();
     api_.stop();
     gateway_.stop();
+    packets_.stop();
     wire_.stop();
     worker_.stop();
     errands_.stop();
@@ -230,6 +234,10 @@ class Daemon : Observer {
   Result<> connect() {
     const Executor core = core_.executor();
     const auto receive = [this](const HostId& from, Message message) {
+      if (auto* announcement = std::get_if<network::Announcement>(&message)) {
+        addresses_->expect(from);
+        return edge_->on(from, std::move(*announcement));
+      }
       addresses_->notice(message);
       if (backups_) backups_->notice(from, message);
       if (const HostRecord* host = addresses_->find(from)) beats_->notice(from, host->peer_address, message);
@@ -239,13 +247,18 @@ class Daemon : Observer {
       }
       node_->receive(from, std::move(message));
     };
+    // A peer's packets may come before the edge has been made.
+    const PacketExit exit{packets_.executor(), [this](network::Outbound outbound) {
+                            if (edge_) edge_->on(std::move(outbound));
+                          }};
     Result<std::unique_ptr<PeerNetwork>> peers;
     wire_.call([&] {
       peers = PeerNetwork::start(core, wire_.executor(), tls_,
-                                 {.listen = config_.peer_address, .on_message = receive});
+                                 {.listen = config_.peer_address, .on_message = receive, .exit = exit});
     });
     if (!peers) return pass_on(peers);
     peers_ = std::move(*peers);
+    packets_.call([this] { edge_.emplace(packets_.executor(), *peers_, config_.tun_device); });
     const std::string& source = config_.peer_address.host;
     leases_ = EtcdLeaseStore::start(core, tls_, {config_.lease_store, source});
     // One commit releases swaps and replies, and so wakes one thread for both.
@@ -265,8 +278,12 @@ class Daemon : Observer {
     addresses_.emplace(
         *peers_, *leases_, clock_, self,
         read_file(config_.log_dir / kKnownHostsName, kMaxKnownHosts).value_or(""),
-        [this](std::string hosts) { remember(kKnownHostsName, std::move(hosts)); },
+        [this](std::string hosts) {
+          remember(kKnownHostsName, std::move(hosts));
+          resolver_->note_hosts();
+        },
         [this](Callback<> done) { node_->check_lease_store(std::move(done)); });
+    resolver_.emplace(core, errands_.executor(), *addresses_, config_.lease_store);
     const auto on_news = [this, core] { run_soon(core, [this] { node_->tick(); }); };
     beats_ = BeatNetwork::start(*addresses_, pulse_, {config_.name, peers_->address(), on_news});
     start_protocol(self);
@@ -321,7 +338,8 @@ class Daemon : Observer {
   }
 
   void start_protocol(const HostRecord& self) {
-    const Ports ports{clock_, *beats_, *store_, *leases_, *machines_, *outlets_, *this, evidence_, pulse_};
+    const Ports ports{clock_,    *beats_, *store_,   *leases_, *machines_,
+                      *outlets_, *this,   evidence_, pulse_,   *resolver_};
     node_.emplace(NodeConfig{.self = config_.name,
                              .copy_bytes_per_s = config_.copy_mib_per_s * MiB,
                              .most_replicas = self.most_replicas,
@@ -357,6 +375,7 @@ class Daemon : Observer {
                                *events_,
                                metrics_,
                                pulse_,
+                               *edge_,
                                core_.executor(),
                                worker_.executor(),
                                roots_.executor(),
@@ -365,6 +384,7 @@ class Daemon : Observer {
                                *node_,
                                *control_,
                                *addresses_,
+                               *resolver_,
                                *peers_,
                                *leases_,
                                *store_,
@@ -503,6 +523,7 @@ class Daemon : Observer {
   IoThread api_{"keel-api", EventLoop::Works::in_team};
   IoThread gateway_{"keel-gateway", EventLoop::Works::in_team};
   IoThread wire_{"keel-wire", EventLoop::Works::in_team};
+  IoThread packets_{"keel-packets", EventLoop::Works::in_team};
   IoThread files_{"keel-files"};
   IoThread worker_{"keel-worker"};
   IoThread errands_{"keel-errands"};
@@ -528,6 +549,7 @@ class Daemon : Observer {
   Recovered recovered_;
   EvidenceFile evidence_{evidence_file(config_)};
   std::unique_ptr<PeerNetwork> peers_;
+  std::optional<PacketEdge> edge_;
   std::unique_ptr<EtcdLeaseStore> leases_;
   std::optional<ConfiguredOutlets> outlets_;
   std::unique_ptr<Machines> machines_;
@@ -535,6 +557,7 @@ class Daemon : Observer {
   std::optional<HttpClient> errand_http_;
   Gatherings gatherings_{core_.executor()};
   std::optional<AddressBook> addresses_;
+  std::optional<HostResolver> resolver_;
   Pulse pulse_;
   std::unique_ptr<BeatNetwork> beats_;
   std::optional<Node> node_;

@@ -18,6 +18,7 @@ namespace keel::host {
 class Backups;
 class Gatherings;
 class HttpsServices;
+class PacketEdge;
 
 // The daemon owns all of it, and stops its threads before any of it goes.
 struct Services {
@@ -28,6 +29,7 @@ struct Services {
   EventLog& events;
   Metrics& metrics;
   const Pulse& pulse;
+  PacketEdge& edge;
   Executor core;
   Executor worker;   // For what would hold up commits: large JSON, loading programs, passing requests on.
   Executor roots;    // For unpacking them, which can take a minute.
@@ -38,6 +40,7 @@ struct Services {
   Node& node;
   Control& control;
   AddressBook& addresses;
+  Resolver& resolver;
   PeerNetwork& peers;
   EtcdLeaseStore& leases;
   storage::DiskStore& store;

@@ -26,9 +26,11 @@ bool FrameQueue::push(const Flow& flow, std::vector<Bytes> message) {
   for (const Bytes& bytes : message) left += bytes.size();
   KEEL_ASSERT(left > 0);
   if (messages_ >= limits_.messages || left > limits_.bytes - bytes_) return false;
+  auto& [pieces, hurried, queued] = flows_[flow.id];
+  if (queued >= limits_.flow_bytes) return false;
+  queued += left;
   bytes_ += left;
   ++messages_;
-  auto& [pieces, hurried] = flows_[flow.id];
   if (pieces.empty()) classes_[flow.background ? kBackground : kFresh].flows.push_back(flow.id);
   for (Bytes& bytes : message) {
     left -= bytes.size();
@@ -67,7 +69,7 @@ size_t FrameQueue::next_class() const {
 size_t FrameQueue::take_turn(size_t from, size_t budget, std::vector<Frame>& out) {
   const uint64_t flow = classes_[from].flows.front();
   classes_[from].flows.pop_front();
-  auto& [pieces, hurried] = flows_.at(flow);
+  auto& [pieces, hurried, queued] = flows_.at(flow);
   size_t taken = 0;
   while (taken < budget && !pieces.empty()) {
     Piece& piece = pieces.front();
@@ -82,6 +84,7 @@ size_t FrameQueue::take_turn(size_t from, size_t budget, std::vector<Frame>& out
     pieces.pop_front();
     if (hurried > 0) --hurried;
   }
+  queued -= taken;
   bytes_ -= taken;
   if (pieces.empty()) {
     flows_.erase(flow);

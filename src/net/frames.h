@@ -27,9 +27,14 @@ struct Frame {
 struct QueueLimits {
   size_t bytes = 0;
   size_t messages = 0;
+  size_t flow_bytes = SIZE_MAX;  // A flow that has this much queued gets no more.
 };
 
-constexpr QueueLimits queue_limits(Lane lane) { return {lane == Lane::data ? 3 * GiB : 64 * MiB, 65536}; }
+constexpr QueueLimits queue_limits(Lane lane) {
+  // TCP sends a dropped packet again, so a VM that floods need not take the others' room.
+  if (lane == Lane::packets) return {256 * MiB, 1 << 20, 8 * MiB};
+  return {lane == Lane::data ? 3 * GiB : 64 * MiB, 65536};
+}
 
 // Flows take turns. One that is hurried or has just become active goes first, and background ones last, but
 // each of those three classes gets about an eighth or more of the bytes.
@@ -51,6 +56,7 @@ class FrameQueue {
   struct Line {
     std::deque<Piece> pieces;
     size_t hurried = 0;  // So many of them, from the front.
+    size_t bytes = 0;
   };
   struct Class {
     std::deque<uint64_t> flows;

@@ -116,6 +116,15 @@ TEST(Frames, TheQueueIsBounded) {
   EXPECT_FALSE(queue.push({}, filler(1)));
 }
 
+TEST(Frames, AFullFlowLeavesRoomForOthers) {
+  FrameQueue queue({.bytes = 1000, .messages = 100, .flow_bytes = 100});
+  EXPECT_TRUE(queue.push({.id = 1}, filler(120)));
+  EXPECT_FALSE(queue.push({.id = 1}, filler(1)));
+  EXPECT_TRUE(queue.push({.id = 2}, filler(60)));
+  queue.take(21);
+  EXPECT_TRUE(queue.push({.id = 1}, filler(1)));
+}
+
 TEST(Frames, BadFramesAreRefused) {
   const std::string begun = wire_of({1, 60, 1}, "x");
   for (const std::string& wire :

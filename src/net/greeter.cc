@@ -68,7 +68,7 @@ void Greeter::read_hello(uint64_t id) {
     if (*got == 0) return visitor.stream->socket().when_readable([this, id] { read_hello(id); });
     visitor.filled += *got;
   }
-  if (hello.magic != Hello{}.magic || hello.lane > static_cast<uint32_t>(Lane::data)) {
+  if (hello.magic != Hello{}.magic || hello.lane > static_cast<uint32_t>(Lane::packets)) {
     return turn_away(id, fmt::format("{} does not speak the replica protocol", *host));
   }
   if (const Versions own = own_versions(); !own.overlap({hello.oldest, hello.newest})) {

@@ -72,7 +72,8 @@ void PeerLink::lost(const std::string& reason) {
   station_.dropped_messages += take_waiting().messages();
   if (steady_now() - complained_at_ < kComplaintInterval) return;
   complained_at_ = steady_now();
-  spdlog::warn("no {} connection to {}: {}", lane_ == Lane::data ? "data" : "control", host_, reason);
+  constexpr std::array kLanes{"control", "data", "packet"};
+  spdlog::warn("no {} connection to {}: {}", kLanes.at(static_cast<size_t>(lane_)), host_, reason);
 }
 
 FrameQueue PeerLink::take_waiting() { return std::exchange(waiting_, FrameQueue(queue_limits(lane_))); }

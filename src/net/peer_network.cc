@@ -17,7 +17,8 @@ class TlsPeerNetwork final : public PeerNetwork {
       : wire_(wire),
         self_(std::move(self)),
         options_(std::move(options)),
-        station_(core, wire, options_.on_message),
+        addresses_(options_.peers),
+        station_(core, wire, options_.on_message, options_.exit),
         greeter_(wire, tls, std::bind_front(&TlsPeerNetwork::greeted, this)),
         ticker_(wire) {}
 
@@ -33,11 +34,11 @@ class TlsPeerNetwork final : public PeerNetwork {
 
   void send(const HostId& to, Message message) override {
     if (to == self_) return station_.deliver(self_, std::move(message), 0);
-    const auto peer = options_.peers.find(to);
-    if (peer == options_.peers.end()) return void(++station_.dropped_messages);
-    on_wire([this, to, address = peer->second, message = std::move(message)] {
+    on_wire([this, to, message = std::move(message)] {
+      const auto peer = addresses_.find(to);
+      if (peer == addresses_.end()) return void(++station_.dropped_messages);
       const Flow flow = flow_of(message);
-      links_.try_emplace({to, flow.lane}, station_, greeter_, to, address, flow.lane)
+      links_.try_emplace({to, flow.lane}, station_, greeter_, to, peer->second, flow.lane)
           .first->second.send(flow, encode_message(message));
     });
   }
@@ -54,12 +55,14 @@ class TlsPeerNetwork final : public PeerNetwork {
   void set_peer(const HostId& host, const Address& address) override {
     if (options_.peers[host] != address) remove_peer(host);
     options_.peers[host] = address;
+    on_wire([this, host, address] { addresses_[host] = address; });
   }
 
   void remove_peer(const HostId& host) override {
     options_.peers.erase(host);
     on_wire([this, host] {
-      for (const Lane lane : {Lane::control, Lane::data}) links_.erase({host, lane});
+      addresses_.erase(host);
+      for (const Lane lane : {Lane::control, Lane::data, Lane::packets}) links_.erase({host, lane});
     });
   }
 
@@ -122,6 +125,7 @@ class TlsPeerNetwork final : public PeerNetwork {
   PeerOptions options_;  // On the core.
 
   // On the wire's thread.
+  std::map<HostId, Address> addresses_;
   PumpStation station_;
   Greeter greeter_;
   std::map<Key, PeerLink> links_;

@@ -12,10 +12,17 @@
 
 namespace keel {
 
+// Where guests' packets go that are leaving the cluster. They never pass this host's core.
+struct PacketExit {
+  Executor executor;
+  std::function<void(network::Outbound)> take;
+};
+
 struct PeerOptions {
   Address listen;  // Connections also leave from this address. Port 0 takes a free one.
   std::map<HostId, Address> peers;
   std::function<void(const HostId& from, Message)> on_message;  // Runs on the core executor.
+  std::optional<PacketExit> exit;
 };
 
 // Totals since the start, but for `connections` and `queued_bytes`.
@@ -28,7 +35,7 @@ struct PeerCounters {
 };
 
 // It is used on `core`, and does its work on `wire`. Start it on `wire`, and destroy it when neither runs.
-// That closes every connection, and no callback follows.
+// That closes every connection, and no callback follows. `send` is for any thread.
 class PeerNetwork : public Network {
  public:
   static Result<std::unique_ptr<PeerNetwork>> start(const Executor& core, const Executor& wire,

@@ -16,14 +16,18 @@ struct Host {
     const auto take = [this](const HostId& from, Message message) {
       got.emplace_back(from, std::move(message));
     };
+    const PacketExit exit{edge.get_executor(),
+                          [this](network::Outbound outbound) { left.push_back(std::move(outbound)); }};
     network = PeerNetwork::start(context.get_executor(), context.get_executor(),
-                                 authority.tls({name, Role::host}), {listen, {}, take})
+                                 authority.tls({name, Role::host}), {listen, {}, take, exit})
                   .value();
   }
 
   HostId id;
   boost::asio::io_context context;
   std::vector<std::pair<HostId, Message>> got;
+  boost::asio::io_context edge;
+  std::vector<network::Outbound> left;
   std::unique_ptr<PeerNetwork> network;
 };
 
@@ -198,6 +202,19 @@ TEST_F(Peers, OnlyHostsThatShareAVersionAreHeard) {
   EXPECT_TRUE(turned_away({"c", Role::host}, {.lane = 2}));
   EXPECT_TRUE(turned_away({"c", Role::host}, {}, std::string(100, '\xff')));
   EXPECT_TRUE(b->got.empty());
+}
+
+TEST_F(Peers, PacketsGoToTheEdgeAndAreDroppedWhileItStandsStill) {
+  const network::Outbound outbound{.vm = {7}, .packets = Bytes(std::string(MiB, 'p'))};
+  for (size_t sent = 1; sent <= 64; ++sent) {
+    a.network->send(b->id, outbound);
+    ASSERT_TRUE(run_until([&] { return b->network->counters().received_bytes > sent * MiB; }));
+  }
+  connect_both_lanes();
+  b->edge.poll();
+  EXPECT_EQ(b->left.size(), 32);
+  EXPECT_EQ(b->left.front().packets.view(), outbound.packets.view());
+  EXPECT_EQ(b->network->counters().dropped_messages, 32);
 }
 
 }  // namespace

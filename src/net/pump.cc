@@ -17,7 +17,31 @@ constexpr size_t kMostUndelivered = 32 * MiB;
 
 }  // namespace
 
+// Guests' packets are dropped where other messages are held back, so that they never hold up a heartbeat.
+template <class Task>
+void PumpStation::post_or_drop(const Executor& executor, std::atomic<size_t>& waiting, size_t size,
+                               Task task) {
+  if (waiting > kMostUndelivered) return void(++dropped_messages);
+  size += sizeof(Message);
+  waiting += size;
+  boost::asio::post(executor, lifetime_.guard([&waiting, size, task = std::move(task)]() mutable {
+    waiting -= size;
+    task();
+  }));
+}
+
 void PumpStation::deliver(const HostId& from, Message message, size_t size) {
+  if (auto* outbound = exit_ ? std::get_if<network::Outbound>(&message) : nullptr) {
+    const size_t bytes = outbound->packets.size();
+    return post_or_drop(exit_->executor, undelivered_outbound_, bytes,
+                        [this, taken = std::move(*outbound)]() mutable { exit_->take(std::move(taken)); });
+  }
+  if (auto* inbound = std::get_if<network::Inbound>(&message)) {
+    const size_t bytes = inbound->packets.size();
+    return post_or_drop(
+        core_, undelivered_inbound_, bytes,
+        [this, from, taken = std::move(*inbound)]() mutable { deliver_(from, std::move(taken)); });
+  }
   size += sizeof message;
   undelivered_ += size;
   boost::asio::post(core_, lifetime_.guard([this, from, size, message = std::move(message)]() mutable {

@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "net/io_thread.h"
+#include "net/peer_network.h"
 #include "net/timer.h"
 #include "net/tls_stream.h"
 #include "protocol/wire/wire.h"
@@ -21,8 +22,11 @@ class PumpStation {
  public:
   using Deliver = std::function<void(const HostId& from, Message)>;
 
-  PumpStation(Executor core, Executor home, Deliver deliver)
-      : core_(std::move(core)), home_(std::move(home)), deliver_(std::move(deliver)) {}
+  PumpStation(Executor core, Executor home, Deliver deliver, std::optional<PacketExit> exit)
+      : core_(std::move(core)),
+        home_(std::move(home)),
+        deliver_(std::move(deliver)),
+        exit_(std::move(exit)) {}
 
   // Both are for any thread. `size` is what the message took on the wire.
   void deliver(const HostId& from, Message message, size_t size);
@@ -44,11 +48,16 @@ class PumpStation {
   };
 
   BulkThread& least_busy();
+  template <class Task>
+  void post_or_drop(const Executor& executor, std::atomic<size_t>& waiting, size_t size, Task task);
 
   const Executor core_;
   const Executor home_;
   const Deliver deliver_;
+  const std::optional<PacketExit> exit_;
   std::atomic<size_t> undelivered_ = 0;
+  std::atomic<size_t> undelivered_inbound_ = 0;
+  std::atomic<size_t> undelivered_outbound_ = 0;
   std::list<BulkThread> threads_ = std::list<BulkThread>(1);  // The others start when first needed.
   std::map<Pump*, std::unique_ptr<Pump>> retired_;            // Still out on a bulk thread.
   Lifetime lifetime_;
@@ -72,7 +81,7 @@ class Pump {
   virtual void came_home() { run(); }
 
   bool at_home() const { return !away_; }
-  bool may_go_out() const { return at_home() && lane_ == Lane::data; }
+  bool may_go_out() const { return at_home() && lane_ != Lane::control; }
   // Going out and home again costs four hand-offs, so it stays out between large messages that follow
   // closely.
   void note_heavy_work() { heavy_at_ = steady_now(); }

@@ -146,6 +146,7 @@ keel_library(keel_protocol
     wire/version.cc
     wire/wire.cc
   DEPS keel_base nlohmann_json::nlohmann_json)
+add_subdirectory(network)
 
 keel_test(protocol_test
   SOURCES

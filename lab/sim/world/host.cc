@@ -46,7 +46,7 @@ void Host::start() {
   world_.audit.recovered(machine, opened->recovered);
   life_ = std::make_unique<Life>(*this, process, std::move(opened->store), opened->recovered.identity.id);
   const Ports ports{process,        *this, life_->audited, life_->leases, life_->machines,
-                    life_->outlets, *this, evidence_,      life_->pulse};
+                    life_->outlets, *this, evidence_,      life_->pulse,  *this};
   NodeConfig config = world_.setup.node;
   config.self = name;
   config.place = place;
@@ -225,6 +225,16 @@ void Host::send(const HostId& to, Message message) {
 }
 
 std::vector<HostId> Host::hosts() const { return world_.names(); }
+
+// This world has no name servers, and its hosts have no IP addresses.
+void Host::look_up(const std::string& sought, Callback<std::vector<network::Ipv4>> done) {
+  run([sought, done = std::move(done)] { done(fail(Errc::not_found, "no name server knows {}", sought)); });
+}
+
+const network::ClusterAddresses& Host::cluster_addresses() const {
+  static const network::ClusterAddresses kNone;
+  return kNone;
+}
 
 void Host::applying(VmId vm, Position previous, const Checkpoint& checkpoint) {
   if (life_->backups) backups().applying(vm, previous, checkpoint);

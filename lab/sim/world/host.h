@@ -16,7 +16,7 @@ class HostBackups;
 class World;
 
 // Each way of stopping it does nothing to a host that is already down, and `start` nothing to one that is up.
-class Host final : public Network, public Observer {
+class Host final : public Network, public Observer, public Resolver {
  public:
   static constexpr Duration kStopsWithin = 30ms;
 
@@ -58,6 +58,8 @@ class Host final : public Network, public Observer {
 
   void send(const HostId& to, Message message) override;
   std::vector<HostId> hosts() const override;
+  void look_up(const std::string& sought, Callback<std::vector<network::Ipv4>> done) override;
+  const network::ClusterAddresses& cluster_addresses() const override;
   void event(const Event& event) override;
   void committed(size_t /*bytes*/, Duration /*took*/) override {}
   void applying(VmId vm, Position previous, const Checkpoint& checkpoint) override;

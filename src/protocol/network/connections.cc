@@ -1,12 +1,12 @@
 #include "protocol/network/connections.h"
 
+#include "protocol/network/tunnel_id_fields.h"
 #include "protocol/state/extension_kinds.h"
 #include "protocol/state/notes.h"
 
 namespace keel {
 
 KEEL_FIELDS(network::Ends, (1, peer), (2, peer_port), (3, port));
-KEEL_FIELDS(network::TunnelId, (1, session), (2, holder));
 KEEL_FIELDS(network::Permit, (1, dialled), (2, name), (3, tunnel));
 KEEL_FIELDS(network::Unfinished, (1, ends), (2, name), (3, is_counted), (4, unacknowledged), (5, unread));
 KEEL_FIELDS(network::Traffic, (1, has_exchanged_data), (2, unfinished), (3, unlisted));

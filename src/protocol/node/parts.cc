@@ -37,6 +37,11 @@ void pass_to_holder(Context& context, const HostId& from, const Announce& announ
     context.send(record.holder, announce);
 }
 
+bool is_from_an_edge(const Message& message) {
+  return std::holds_alternative<network::Inbound>(message) ||
+         std::holds_alternative<network::Attachment>(message);
+}
+
 std::vector<HostSilence> silences_around(const Context& context, const std::vector<VmStatus>& held) {
   std::set<HostId> hosts;
   for (const VmStatus& vm : held) {
@@ -116,7 +121,8 @@ void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool na
       .goal = {.hosts = vm.hosts,
                .run = !vm.import_after,
                .labels = vm.labels,
-               .prefer_site = vm.prefer_site},
+               .prefer_site = vm.prefer_site,
+               .network = vm.network},
       .fingerprint = vm.fingerprint,
       .buried = old.buried_after_it(),
       .revision = old.revision,
@@ -242,14 +248,17 @@ void Node::Parts::on_fence(const HostId& from, const Fence& fence) {
 void Node::Parts::receive(const HostId& from, Message message) {
   const Time now = context.now();
   excuse_stall(now);
-  context.peers[from].heard_at = now;
+  // An edge has a thread of its own, so its messages do not show that its host's core is alive.
+  if (!is_from_an_edge(message)) context.peers[from].heard_at = now;
   const auto with_vm = [&](VmId id, const auto& use) {
     if (Vm* vm = find(id)) use(*vm);
   };
   std::visit(Overloaded{
                  [&](OneOf<Heartbeat, HeartbeatAnswer, Sounding> auto& m) { heartbeats.on(from, m); },
                  [](Beat&) {},  // Only the pulse takes one, from a datagram.
-                 [](OneOf<BackupOrders, BackupReports> auto&) {},  // The daemon takes these.
+                 [](OneOf<BackupOrders, BackupReports> auto&) {},               // The daemon takes these.
+                 [](OneOf<network::Announcement, network::Outbound> auto&) {},  // So does its edge.
+                 [](OneOf<network::Attachment, network::Inbound> auto&) {},  // No primary has a device yet.
                  [&](DataProbe&) { context.send(from, DataEcho{}); },
                  [&](DataEcho&) { context.peers[from].probed_since.reset(); },
                  [&](Ask& m) { on_ask(from, m); },

@@ -52,6 +52,7 @@ void Vm::tick() {
   if (const VmRecord* known = record()) {
     replica_.grow_to(known->sizes);
     replica_.note_originals(known->goal);
+    replica_.note_rules(*known);
   }
   if (source_ && (context_.now() - source_->asked_at > timing::kLease || source_->whole != replica_.whole()))
     source_.reset();

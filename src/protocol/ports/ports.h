@@ -9,6 +9,7 @@
 #include "protocol/ports/lease_store.h"
 #include "protocol/ports/machine.h"
 #include "protocol/ports/outlet.h"
+#include "protocol/ports/resolver.h"
 #include "protocol/ports/store.h"
 #include "protocol/ports/wait_stages.h"
 #include "protocol/wire/messages.h"
@@ -62,6 +63,7 @@ struct Ports {
   Observer& observer;
   EvidenceKeeper& evidence;
   Pulse& pulse;  // The world also ticks it, and carries its beats.
+  Resolver& resolver;
 };
 
 }  // namespace keel

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "protocol/network/rules.h"
 #include "protocol/records/seating.h"
 #include "protocol/wire/checkpoint.h"
 #include "protocol/wire/version.h"
@@ -26,6 +27,18 @@ struct RunChange {
   bool stopped = false;
 
   auto operator<=>(const RunChange&) const = default;
+};
+
+// Likewise for a change of the VM's network rules.
+struct RulesChange {
+  Generation generation;
+  int64_t revision = 0;
+  network::Rules rules;
+
+  bool follows(const RulesChange& other) const {
+    return std::tie(generation, revision) > std::tie(other.generation, other.revision);
+  }
+  bool operator==(const RulesChange&) const = default;
 };
 
 struct ReplicaMeta {
@@ -50,6 +63,7 @@ struct ReplicaMeta {
   // Damage took records that the disk had acknowledged, so the replica may have held more than it shows.
   bool end_unknown = false;
   std::vector<VmId> originals;  // As in the VM's goal. A restored lease store may lack them.
+  RulesChange rules_change;     // The latest.
 
   bool operator==(const ReplicaMeta&) const = default;
 };

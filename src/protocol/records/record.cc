@@ -32,6 +32,11 @@ Goal take_goal(json& in) {
   goal.prefer_site = take_or(in, "prefer_site", "");
   goal.replaced_by = take_or(in, "replaced_by", "");
   for (const json& vm : take_or(in, "originals", {})) goal.originals.push_back({from_hex(vm)});
+  if (in.contains("network")) {
+    Result<network::Rules> rules = network::decode_rules(take(in, "network").dump());
+    if (!rules) throw std::invalid_argument(rules.error().message);
+    goal.network = std::move(*rules);
+  }
   return goal;
 }
 
@@ -187,6 +192,8 @@ std::string encode_record(const VmRecord& record) {
   if (!record.goal.prefer_site.empty()) goal["prefer_site"] = record.goal.prefer_site;
   if (!record.goal.replaced_by.empty()) goal["replaced_by"] = record.goal.replaced_by;
   for (const VmId vm : record.goal.originals) goal["originals"].push_back(to_hex(vm.value));
+  if (record.goal.network != network::Rules{})
+    goal["network"] = json::parse(network::encode_rules(record.goal.network));
   json known{{"format", kFormat},
              {"name", record.name},
              {"id", to_hex(record.id.value)},

@@ -9,6 +9,7 @@
 #include "base/changes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "protocol/network/rules.h"
 #include "protocol/ports/lease_store.h"
 
 namespace keel {
@@ -60,6 +61,7 @@ struct Goal {
   // The VMs whose place this copy has taken. Their own hosts may never have heard, so its replicas store
   // this.
   std::vector<VmId> originals;
+  network::Rules network;  // None before the ninth level. Its replicas store these too.
 
   // Spares suit only the hosts that they were chosen for, so this drops them if the hosts differ.
   void set_hosts(std::vector<HostId> wanted);

@@ -77,8 +77,17 @@ void Replica::note_originals(const Goal& goal) {
   if (meta_.originals.size() > before) save();
 }
 
+void Replica::note_rules(const VmRecord& record) {
+  if (record.goal.network == meta_.rules_change.rules || !meta_.promised || !votes()) return;
+  RulesChange change{record.generation, record.revision, record.goal.network};
+  if (!change.follows(meta_.rules_change)) return;
+  meta_.rules_change = std::move(change);
+  save();
+}
+
 void Replica::note_goal(const VmRecord& record) {
   note_originals(record.goal);
+  note_rules(record);
   const RunChange change{record.generation, record.revision, !record.goal.run};
   if (change.stopped == meta_.run_change.stopped || change < meta_.run_change || !meta_.promised || !votes())
     return;
@@ -217,6 +226,7 @@ ReplicaStatus Replica::status() const {
   status.end_unknown = meta_.end_unknown;
   status.votes = votes();
   status.originals = meta_.originals;
+  status.rules_change = meta_.rules_change;
   return status;
 }
 

@@ -37,6 +37,7 @@ class Replica {
   void grow_to(ImageSizes sizes);          // It is stored before any page that needs it.
   void note_goal(const VmRecord& record);  // Keeps a stop or a start, for a rebuild of the lease store.
   void note_originals(const Goal& goal);
+  void note_rules(const VmRecord& record);
   void catch_up_with(const VmRecord& record);
   bool votes() const { return context_.trouble.empty() && knows_promise_; }
   bool suspect() const { return context_.suspects.contains(meta_.vm); }

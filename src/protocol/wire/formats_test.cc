@@ -46,6 +46,8 @@ void fill(T& value) {
     value = T(1us);
   } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
     value = T("text");
+  } else if constexpr (std::is_same_v<T, network::Target>) {
+    value = {.name = "text", .port = 1};
   } else if constexpr (kIsA<T, Id>) {
     fill(value.value);
   } else if constexpr (kIsA<T, std::vector>) {
@@ -61,8 +63,8 @@ struct WireLines {
   void add_type() {
     if constexpr (kIsA<T, std::vector> || kIsA<T, std::optional>) {
       add_type<typename T::value_type>();
-    } else if constexpr (std::is_same_v<T, VmRecord>) {
-      add_type<RecordText>();
+    } else if constexpr (protobuf::HasStandIn<T>) {
+      add_type<decltype(protobuf::StandIn<T>::to({}))>();
     } else if constexpr (std::is_enum_v<T>) {
       Schema<T>::each([this](int, const char* name, T value) { this->add_field<T>(name, 1, value); });
     } else if constexpr (kIsA<T, std::variant>) {
@@ -95,8 +97,8 @@ struct WireLines {
   static std::string message_name() {
     if constexpr (kIsA<T, std::vector> || kIsA<T, std::optional>) {
       return message_name<typename T::value_type>();
-    } else if constexpr (std::is_same_v<T, VmRecord>) {
-      return message_name<RecordText>();
+    } else if constexpr (protobuf::HasStandIn<T>) {
+      return message_name<decltype(protobuf::StandIn<T>::to({}))>();
     } else if constexpr (HasFields<T> || kIsA<T, std::variant>) {
       return fmt::format(":{}", Schema<T>::kName);
     } else {

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/network/messages.h"
 #include "protocol/ports/store.h"
 #include "protocol/records/record.h"
 #include "protocol/records/seating.h"
@@ -407,6 +408,7 @@ using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, As
                              CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
                              Submit, Submitted, Survey, Surveyed, Beat, Restarting, Witness, Remind, Missing,
                              Declined, PagesWanted, PagesFound, Sounding, CallReport, CallReportTaken,
-                             BackupOrders, BackupReports, AskAge, Age, StoreCall, StoreAnswer>;
+                             BackupOrders, BackupReports, AskAge, Age, StoreCall, StoreAnswer,
+                             network::Announcement, network::Attachment, network::Inbound, network::Outbound>;
 
 }  // namespace keel

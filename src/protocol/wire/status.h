@@ -198,6 +198,7 @@ struct ReplicaStatus {
   bool end_unknown = false;          // It may have held more than it vouches for.
   bool votes = true;                 // Otherwise it drops every request in silence.
   std::vector<VmId> originals;       // As in the VM's goal.
+  RulesChange rules_change;
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };

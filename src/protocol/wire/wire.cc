@@ -11,31 +11,38 @@ Flow flow_of(const Message& message) {
   enum : uint64_t { kProbes = 1, kReports };
   const auto copy = [](const Route& route) { return Flow{Lane::data, ~route.vm.value, true}; };
   const auto inbox = [](const std::string& vm) { return Flow{Lane::data, hash64(vm)}; };
-  return std::visit(Overloaded{
-                        [](const Append& append) {
-                          return Flow{Lane::data, append.route.vm.value, false, append.hurry != 0};
-                        },
-                        [](const DataProbe&) {
-                          return Flow{Lane::data, kProbes};
-                        },
-                        [](const Sounding&) {
-                          return Flow{Lane::data, kProbes};
-                        },
-                        [&](const Submit& submit) { return inbox(submit.submission.vm); },
-                        [&](const Submitted& submitted) { return inbox(submitted.name); },
-                        // Neither may pass the Submit or the Submitted that it is about.
-                        [&](const Remind& remind) { return inbox(remind.name); },
-                        [&](const Missing& missing) { return inbox(missing.name); },
-                        [](const Surveyed&) {
-                          return Flow{Lane::data, kReports};
-                        },
-                        [&](const CopyCompare& compare) { return copy(compare.route); },
-                        [&](const CopySums& sums) { return copy(sums.route); },
-                        [&](const CopyPages& pages) { return copy(pages.route); },
-                        [&](const PagesFound& found) { return copy({found.vm}); },
-                        [](const auto&) { return Flow{}; },
-                    },
-                    message);
+  const auto packets = [](uint64_t id) { return Flow{Lane::packets, id}; };
+  return std::visit(
+      Overloaded{
+          [](const Append& append) {
+            return Flow{Lane::data, append.route.vm.value, false, append.hurry != 0};
+          },
+          [](const DataProbe&) {
+            return Flow{Lane::data, kProbes};
+          },
+          [](const Sounding&) {
+            return Flow{Lane::data, kProbes};
+          },
+          [&](const Submit& submit) { return inbox(submit.submission.vm); },
+          [&](const Submitted& submitted) { return inbox(submitted.name); },
+          // Neither may pass the Submit or the Submitted that it is about.
+          [&](const Remind& remind) { return inbox(remind.name); },
+          [&](const Missing& missing) { return inbox(missing.name); },
+          [](const Surveyed&) {
+            return Flow{Lane::data, kReports};
+          },
+          [&](const CopyCompare& compare) { return copy(compare.route); },
+          [&](const CopySums& sums) { return copy(sums.route); },
+          [&](const CopyPages& pages) { return copy(pages.route); },
+          [&](const PagesFound& found) { return copy({found.vm}); },
+          // An announcement shows that the lane works, so it must not wait behind its VM's packets.
+          [&](const network::Announcement& said) { return packets(~said.vm.value); },
+          [&](const network::Attachment& attachment) { return packets(attachment.vm.value); },
+          [&](const network::Inbound& inbound) { return packets(inbound.vm.value); },
+          [&](const network::Outbound& outbound) { return packets(outbound.vm.value); },
+          [](const auto&) { return Flow{}; },
+      },
+      message);
 }
 
 std::vector<Bytes> encode_message(const Message& message) {

@@ -5,8 +5,9 @@
 
 namespace keel {
 
-// Each lane is its own connection, so that heartbeats and acknowledgements never wait behind data.
-enum class Lane : uint8_t { control, data };
+// Each lane is its own connection, so that heartbeats and acknowledgements never wait behind data, and no
+// checkpoint behind guests' packets.
+enum class Lane : uint8_t { control, data, packets };
 
 // Messages of one flow keep their order. Flows share a lane fairly, so no VM starves its neighbours.
 struct Flow {

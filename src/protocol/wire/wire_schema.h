@@ -15,6 +15,7 @@
 #pragma once
 
 #include "base/protobuf.h"
+#include "protocol/network/tunnel_id_fields.h"
 #include "protocol/wire/messages.h"
 
 namespace keel {
@@ -31,6 +32,27 @@ struct protobuf::StandIn<VmRecord> {
   static Result<VmRecord> from(const RecordText& text) { return parse_record(text.json, text.revision); }
 };
 
+// These two travel as they are stored and typed, so that one parser checks them.
+struct RuleText {
+  std::string text;
+};
+
+template <>
+struct protobuf::StandIn<network::Rules> {
+  static RuleText to(const network::Rules& rules) {
+    return {rules == network::Rules{} ? "" : network::encode_rules(rules)};
+  }
+  static Result<network::Rules> from(const RuleText& rules) {
+    return rules.text.empty() ? network::Rules{} : network::decode_rules(rules.text);
+  }
+};
+
+template <>
+struct protobuf::StandIn<network::Target> {
+  static RuleText to(const network::Target& target) { return {network::to_text(target)}; }
+  static Result<network::Target> from(const RuleText& target) { return network::parse_target(target.text); }
+};
+
 // Each fallback is the value that promises least.
 KEEL_VALUES(Errc, Errc::unknown, (0, invalid), (1, not_found), (2, conflict), (3, too_old), (4, too_large),
             (5, busy), (6, forbidden), (7, fenced), (8, unavailable), (9, unknown), (10, corrupt), (11, io),
@@ -44,6 +66,7 @@ KEEL_VALUES(Space, std::nullopt, (0, memory), (1, disk), (2, state));
 
 // Parts of messages.
 KEEL_FIELDS(RecordText, (1, json), (2, revision));
+KEEL_FIELDS(RuleText, (1, text));
 KEEL_FIELDS(Error, (1, code), (2, message), (3, reason));
 KEEL_FIELDS(Position, (1, generation), (2, number));
 KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages), (294, key_pages));
@@ -73,6 +96,7 @@ KEEL_FIELDS(CallId, (1, generation), (2, number));
 KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after),
             (640, lacks_token), (641, is_unreadable));
 KEEL_FIELDS(ClockReading, (1, clock), (2, time));
+KEEL_FIELDS(network::TunnelUses, (1, ports), (2, targets));
 using SubmitAnswer = decltype(Submitted::answer);
 KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));
 
@@ -104,11 +128,12 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (520, unstarted), (521, replaces), (560, table_pages), (600, has_paid), (601, ever_paid),
             (602, undeclared_payer));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
+KEEL_FIELDS(RulesChange, (1, generation), (2, revision), (3, rules));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
             (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
             (19, proposed), (156, mending), (157, lost_commit), (520, labels), (560, end_unknown),
-            (561, votes), (640, originals));
+            (561, votes), (640, originals), (702, rules_change));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostSilence, (1, host), (2, length));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
@@ -175,6 +200,10 @@ KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 KEEL_FIELDS(Entry, (1, key), (2, value), (3, revision));
 KEEL_FIELDS(StoreCall, (1, number), (2, cluster), (3, key), (4, value), (5, expected), (6, conditions));
 KEEL_FIELDS(StoreAnswer, (1, number), (2, done), (3, now));
+KEEL_FIELDS(network::Announcement, (1, vm), (2, generation), (3, starts), (4, rules));
+KEEL_FIELDS(network::Attachment, (1, vm), (2, tunnel), (3, attempt), (4, uses));
+KEEL_FIELDS(network::Inbound, (1, vm), (2, tunnel), (3, packets));
+KEEL_FIELDS(network::Outbound, (1, vm), (2, generation), (3, tunnel), (4, packets));
 
 KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, DataEcho), (5, Ask),
              (6, AskAnswer), (7, Fence), (8, Promise), (9, Refusal), (10, Fetch), (11, Prepare),
@@ -184,6 +213,7 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
              (86, PagesFound), (122, Sounding), (280, CallReport), (281, CallReportTaken),
              (350, BackupOrders), (351, BackupReports), (480, AskAge), (481, Age), (700, StoreCall),
-             (701, StoreAnswer));
+             (701, StoreAnswer), (702, network::Announcement), (703, network::Attachment),
+             (704, network::Inbound), (705, network::Outbound));
 
 }  // namespace keel

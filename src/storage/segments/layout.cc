@@ -76,7 +76,7 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 
 void set(stored::Record& to, const MetaRecord& record) {
   const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost, mendable,
-               run_change, members, end_unknown, originals] = record.meta;
+               run_change, members, end_unknown, originals, rules_change] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -96,6 +96,9 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_run_change_generation(run_change.generation.value);
   meta.set_run_change_revision(run_change.revision);
   meta.set_stopped(run_change.stopped);
+  meta.set_rules_generation(rules_change.generation.value);
+  meta.set_rules_revision(rules_change.revision);
+  if (rules_change.rules != network::Rules{}) meta.set_rules(network::encode_rules(rules_change.rules));
   set(*meta.mutable_members(), members);
   if (seating != Seating{}) set(*meta.mutable_seating(), seating);
 }
@@ -140,6 +143,13 @@ Seating seating_of(const stored::Record::Seating& stored) {
           stored.mark_is_void()};
 }
 
+// Rules that only a later version can read count as never seen, so that no rebuild goes by them.
+RulesChange rules_change_of(const stored::Record::Meta& meta) {
+  const Result<network::Rules> rules =
+      meta.rules().empty() ? network::Rules{} : network::decode_rules(meta.rules());
+  return rules ? RulesChange{{meta.rules_generation()}, meta.rules_revision(), *rules} : RulesChange{};
+}
+
 MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
   std::vector<VmId> originals;
   for (const uint64_t original : meta.originals()) originals.push_back({original});
@@ -157,7 +167,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()},
            seats_of(meta.members()),
            meta.end_unknown(),
-           std::move(originals)},
+           std::move(originals),
+           rules_change_of(meta)},
           meta.key()};
 }
 
