@@ -199,7 +199,7 @@ TEST_F(Peers, OnlyHostsThatShareAVersionAreHeard) {
   EXPECT_FALSE(turned_away({"c", Role::host}, {.newest = newest + 1, .oldest = newest}));
   EXPECT_TRUE(turned_away({"c", Role::host}, {.newest = newest + 1, .oldest = newest + 1}));
   EXPECT_TRUE(turned_away({"c", Role::host}, {.newest = oldest - 1, .oldest = 0}));
-  EXPECT_TRUE(turned_away({"c", Role::host}, {.lane = 2}));
+  EXPECT_TRUE(turned_away({"c", Role::host}, {.lane = 3}));
   EXPECT_TRUE(turned_away({"c", Role::host}, {}, std::string(100, '\xff')));
   EXPECT_TRUE(b->got.empty());
 }
