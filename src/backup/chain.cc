@@ -23,13 +23,13 @@ Chain::Chain(Backlog& backlog, const PublicKey& key, const std::optional<ObjectN
   allowance_ = newest->allowance_kib * KiB;
 }
 
-void Chain::replace_base(uint64_t base) {
-  if (base == base_ && !pass_) pass_ = Pass{};
+void Chain::replace_base() {
+  if (!pass_) pass_ = Pass{};
 }
 
 void Chain::wish(uint64_t number) {
   if (number <= wish_cut_) return;
-  replace_base(base_);
+  replace_base();
   if (pass_->first == 0) pass_->wish = number;
 }
 
@@ -76,7 +76,7 @@ Draft Chain::cut(const std::optional<PagesRead>& read, const Description& descri
     allowance_ = std::max(kBaseEvery * pass_->bytes, kLeastAllowance);
     pass_.reset();
   }
-  if (allowance_ == 0) replace_base(base_);
+  if (allowance_ == 0) replace_base();
   draft.name = {.number = highest_,
                 .base = owed_.empty() ? base_ : 0,
                 .position = backlog_.last(),

@@ -42,7 +42,6 @@ class Chain {
   const std::optional<ObjectName>& parent() const { return parent_; }
   uint64_t highest() const { return highest_; }
 
-  void replace_base(uint64_t base);  // Unless that is under way, or done.
   void wish(uint64_t number);  // As in BackupOrder. Call it until the wish is met, and not during a read.
   uint64_t wish_met() const { return wish_met_; }
   void describe_again() { described_.reset(); }
@@ -60,6 +59,7 @@ class Chain {
   void stored(const ObjectName& name);  // Before the next cut.
 
  private:
+  void replace_base();
   // Over all pages, for a new base.
   struct Pass {
     uint64_t first = 0;  // The number of its first object.

@@ -129,7 +129,6 @@ void Overseer::replace_base(VmId vm, uint64_t wish) {
   if (!vms_.contains(vm)) return;
   BackupOrder& order = vms_.at(vm).order;
   order.wish = std::max(order.wish, wish);
-  order.stale_base = order.head.base;
 }
 
 Overseer::Clocks Overseer::read_clocks(const Vm& vm) const {
@@ -208,8 +207,7 @@ void Overseer::choose_sender(Vm& vm, const VmStatus& status) const {
 
 BackupStatus Overseer::status_of(Vm& vm) const {
   BackupStatus status{vm.order.sender, vm.order.head, vm.lag.behind(vm.order.head, world_.now())};
-  if (!vm.heard.contains(status.sender) || vm.heard.at(status.sender).report.wish_met)
-    status.wish_met = vm.check.state == Check::State::passed ? vm.order.wish_met : 0;
+  status.wish_met = vm.check.state == Check::State::passed ? vm.order.wish_met : 0;
   if (vm.check.failing_since) {
     status.lag = std::max(status.lag, world_.now() - *vm.check.failing_since);
     status.trouble = fmt::format("{} does not find what {} has stored; each needs the same store",

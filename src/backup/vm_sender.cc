@@ -196,7 +196,6 @@ int64_t VmSender::turn_at(Time time) const {
 void VmSender::go_on(bool may_cut, bool may_read) {
   const Time now = world_.now();
   if (order_.wish > order_.wish_met) chain_->wish(order_.wish);
-  if (order_.wish == 0 && order_.stale_base != 0) chain_->replace_base(order_.stale_base);
   chain_->catch_up();
   wants_pages_since_ = chain_->wants_pages() ? std::min(wants_pages_since_, now) : Time::max();
   if (!may_cut) return;

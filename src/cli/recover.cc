@@ -4,7 +4,6 @@
 #include "protocol/devices/inquiry.h"
 #include "protocol/holder/import.h"
 #include "protocol/records/salvage.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -41,10 +40,6 @@ Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
   api.prefer_newest_hosts();  // An older one cannot read all that newer ones report of their replicas.
   const Result<Json> plan = api.get(target);
   if (!plan) return pass_on(plan);
-  if (!plan->contains("plan")) {
-    return fail(Errc::conflict, reason::kOlderHost,
-                "the hosts that answer cannot check a plan: restart the survivor's with 0.5.0 or later");
-  }
   if (options.plan.empty()) {
     cli.print(*plan, fmt::format("{}Nothing was done. If those replicas are gone for good, run\n"
                                  "  keel vm recover {} --accept-loss --plan {}\n",

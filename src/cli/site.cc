@@ -2,7 +2,6 @@
 
 #include "cli/loss.h"
 #include "cli/text.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -16,10 +15,6 @@ struct Options {
 Result<> list(const Cli& cli, ApiClient& api) {
   const Result<Json> status = api.get("/v1/status");
   if (!status) return pass_on(status);
-  if (!status->contains("sites")) {
-    return fail(Errc::conflict, reason::kOlderHost, "{} has a release that knows no sites",
-                word(status->at("answered_by")));
-  }
   const Json& sites = status->at("sites");
   std::vector<std::vector<std::string>> rows{
       {"NAME", "STATE", "HOSTS UP", "PRIMARIES", "ETCD MEMBERS", "ITS LOSS PAUSES VMS", "STOPS ETCD"}};

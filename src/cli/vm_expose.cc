@@ -7,8 +7,6 @@
 #include "config/files.h"
 #include "gateway/client_authority.h"
 #include "protocol/limits.h"
-#include "protocol/wire/reasons.h"
-#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -52,28 +50,6 @@ Result<> check_has_port(const Json& vm) {
   const Json& program = vm.at("program");
   if (program.is_null() || !program.value("http", Json()).is_null()) return {};
   return fail(Errc::conflict, "the program of {} has no HTTP port", word(vm.at("name")));
-}
-
-// A host of 0.5.0 gives its own default to each setting that a request leaves out. So while the cluster may
-// have one, the request spells out those that stay.
-Result<Json> settings_to_send(ApiClient& api, const std::string& vm, const std::string& hostname,
-                              const Json& named) {
-  Json settings = to_json(gateway::Terms());
-  if (named.size() == settings.size()) return named;
-  const Result<Json> status = api.get("/v1/status");
-  if (!status) return pass_on(status);
-  if (status->at("versions").at("level") >= kEighthLevel) return named;
-  return list_hostnames(api).map([&](const Json& all) {
-    // One that was unexposed is not listed, and has settings to keep. Only this default has changed.
-    settings = {{"no_effect_statuses", Json::array()}};
-    for (const Json& each : all) {
-      if (each.at("hostname") != hostname || each.at("vm") != vm) continue;
-      const bool is_from_old_host = !each.contains("had_old_default");
-      settings = is_from_old_host ? gateway::from_stored(each.at("settings")) : each.at("settings");
-    }
-    settings.update(named);
-    return settings;
-  });
 }
 
 Result<> run_expose(const Cli& cli, ApiClient& api, Options& options) {
@@ -128,14 +104,7 @@ Result<Json> expose(ApiClient& api, const std::string& vm, const WantedHostnames
     const std::string target = fmt::format("{}/expose?hostname={}&accept_repeats={}&check={}", vm_target(vm),
                                            url_escape(hostname), accept_repeats, how == Exposing::only_check);
     const Result<Json> answer =
-        settings_to_send(api, vm, hostname, wanted.settings).and_then([&](const Json& settings) {
-          return api.call({.method = "POST", .target = target, .body = to_text(settings)})
-              .and_then(body_json);
-        });
-    // A check needs no VM, so what is missing is the route.
-    if (!answer && answer.error().code == Errc::not_found && how == Exposing::only_check)
-      return fail(Errc::conflict, reason::kOlderHost,
-                  "a host of 0.4.0 has no gateway: finish the upgrade first");
+        api.call({.method = "POST", .target = target, .body = to_text(wanted.settings)}).and_then(body_json);
     if (!answer) return pass_on(answer);
     all.push_back(*answer);
   }
@@ -155,10 +124,7 @@ Result<Json> unexpose(ApiClient& api, const std::string& vm, const std::string& 
 }
 
 Result<Json> list_hostnames(ApiClient& api) {
-  const Result<Json> answer = api.get("/v1/hostnames");
-  // Nothing is exposed while the cluster has a host of 0.4.0.
-  if (!answer && answer.error().code == Errc::not_found) return Json::array();
-  return answer.map([](const Json& list) { return list.at("hostnames"); });
+  return api.get("/v1/hostnames").map([](const Json& list) { return list.at("hostnames"); });
 }
 
 std::string old_default_notices(const Json& exposures) {

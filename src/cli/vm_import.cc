@@ -65,25 +65,19 @@ class Import {
     return {};
   }
 
-  // An older host would not say what is wrong. The state decides, since an older command may have saved it.
+  // A host of 0.6.0 would not say what is wrong.
   Result<> check_level() {
     const Result<Journal> journal = Journal::load(end_.state);
     if (!journal) return pass_on(journal);
-    const uint64_t format = folder_.memory_format();
-    const bool is_of_eighth = format == vm::kForkedImageFormat || needs_eighth_level(journal->state());
-    if (!is_of_eighth && !request_.drill && !needs_seventh_level(journal->state()) && !vm::is_paged(format))
-      return {};
-    const auto needed = needs_ninth_level(journal->state()) ? kNinthLevel
-                        : is_of_eighth                      ? kEighthLevel
-                                                            : kSeventhLevel;
+    if (!needs_ninth_level(journal->state())) return {};
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");
     if (level.is_null()) return fail(Errc::unavailable, "the cluster's level is not known at present");
-    if (level >= needed) return {};
+    if (level >= kNinthLevel) return {};
     return fail(Errc::conflict, reason::kOlderHost,
                 "the export needs level {}: upgrade every host, and run `keel host raise-level` first",
-                needed);
+                kNinthLevel);
   }
 
   Result<> each_page(const std::function<Result<>(Space, uint32_t, const char*)>& visit) {

@@ -7,7 +7,6 @@
 #include "client/console_headers.h"
 #include "client/number.h"
 #include "client/utf8.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -24,7 +23,7 @@ struct Options {
 
 struct Page {
   std::string text;
-  std::string cursor;  // Empty below the seventh level.
+  std::string cursor;
   uint64_t earlier = 0;
   uint64_t later = 0;
   uint64_t skipped = 0;
@@ -112,16 +111,11 @@ class Printer {
   std::string unprinted_;
 };
 
-// A host can learn of the level a moment after the one that gave the cursor.
 bool may_pass(const Error& error) {
-  return error.code == Errc::unavailable || error.code == Errc::unknown || error.code == Errc::busy ||
-         error.is(reason::kOlderHost);
+  return error.code == Errc::unavailable || error.code == Errc::unknown || error.code == Errc::busy;
 }
 
 Result<> follow(const Cli& cli, ApiClient& api, const std::string& vm, const Page& past) {
-  if (past.cursor.empty())
-    return fail(Errc::conflict, reason::kOlderHost,
-                "a console can be followed only after `keel host raise-level`");
   Printer printer(cli, vm);
   printer.print(past);
   bool waiting = false;

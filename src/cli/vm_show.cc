@@ -45,7 +45,6 @@ std::string program_word(const Json& program) {
   return (name.empty() ? "" : shell_word(name) + " ") + short_digest(program.at("sha256"));
 }
 
-// An older host does not say.
 bool has_old_kernel(const Json& vm) { return vm.value("old_kernel", Json()) == true; }
 
 std::string inbox_text(const Json& vm) {

@@ -14,7 +14,7 @@ struct Declarations {
   std::optional<std::string> kind;  // "job" or "worker", or empty for neither.
   std::optional<std::string> run;
   std::optional<bool> reconciles;
-  std::optional<std::optional<Duration>> grace;  // The release's own, or that it has none. It needs level 8.
+  std::optional<std::optional<Duration>> grace;  // The release's own, or that it has none.
   std::optional<std::string> safe_to_end;        // "between-requests" or "on-exit", or empty for neither.
 };
 
@@ -50,8 +50,8 @@ struct RestartOptions {
   Duration timeout{};
   std::optional<Duration> grace;  // From SIGTERM until the old program is killed.
   bool once = false;              // A job starts only under a name that it is given.
-  bool probe = false;  // Going back only rehearses that release, and sends it a request. It needs level 6.
-  bool kill = false;   // It may end an unfinished job, or a stopped program that cannot end by itself.
+  bool probe = false;             // Going back only rehearses that release, and sends it a request.
+  bool kill = false;  // It may end an unfinished job, or a stopped program that cannot end by itself.
   std::optional<uint64_t> rollout;  // Its record's revision. A VM that has seen a later one refuses.
   // For going back: the paths at which the guest's data stays, and those at which it gives way.
   std::vector<std::string> keep;
@@ -60,7 +60,7 @@ struct RestartOptions {
 
 struct Addressee {
   std::string vm_id;   // For kVmIdHeader.
-  uint64_t floor = 0;  // This and the next are the client's, and 0 below the seventh level.
+  uint64_t floor = 0;  // This and the next are the client's.
   uint64_t last_number = 0;
   bool name_reused = false;  // An earlier VM may have had the name.
 

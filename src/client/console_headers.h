@@ -1,4 +1,4 @@
-// On a console's text, from the seventh level on. Each is a count of bytes, as in ConsoleText.
+// On a console's text. Each is a count of bytes, as in ConsoleText.
 #pragma once
 
 namespace keel {

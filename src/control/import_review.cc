@@ -305,8 +305,7 @@ class Review : public std::enable_shared_from_this<Review> {
       if (tries_left > 0) return note_originals(tries_left);
       done_(fail(Errc::unavailable, "{} is held: too few of its replicas answer", name()));
     };
-    // An older host keeps none.
-    node_.level() < kEighthLevel ? decide() : node_.survey(copy.hosts(), name(), kSurveyWait, answered);
+    node_.survey(copy.hosts(), name(), kSurveyWait, answered);
   }
 
   // A fence cannot be undone, so it comes last: every service has answered, and the copy must be whole on

@@ -56,7 +56,11 @@ void take_step(LeaseStore& store, const Entry& stored, const HostVersions& versi
   const Result<Version> common = common_version(versions, seal.level);
   const Version wanted = common.value_or(seal.level);
   if (seal.least == wanted && seal.level == wanted) return done(common);
-  (seal.least == wanted ? seal.level : seal.least) = wanted;
+  if (seal.least == wanted) {
+    seal.level = wanted;
+    seal.kernels_unchecked = false;
+  }
+  seal.least = wanted;
   store.swap(kSealKey, stored.revision, encode_seal(seal), [&store, done](const Result<Swapped>& swapped) {
     swapped ? raise_level(store, done) : done(fail(Errc::unknown, "{}", swapped.error().message));
   });

@@ -26,6 +26,7 @@ void Lift::tick() {
 void Lift::knock_on_next(const Entry& seal, std::vector<HostRecord> older) {
   if (older.empty()) {
     Seal lifted = decode_seal(seal);
+    lifted.kernels_unchecked = lifted.kernels_unchecked || lifted.level < kSeventhLevel;
     lifted.level = own_versions().oldest;
     lifted.least = std::max(lifted.least, lifted.level);
     return store_.swap(kSealKey, seal.revision, encode_seal(lifted),

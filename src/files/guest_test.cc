@@ -233,20 +233,6 @@ TEST_P(Processes, WhatTheyCannotDoIsNamed) {
   EXPECT_THAT(console, testing::HasSubstr("keel: refused SIGSTOP"));
 }
 
-TEST_P(Processes, BesideOlderHostsThereIsExecButNoFork) {
-  for (const bool forks : {false, true}) {
-    prepare({.guest = "native", .arguments = {forks ? "refused-processes" : "exec-in-place"}}, true);
-    vm->allows_paging = false;
-    vm->resume();
-    vm->send("");
-    ASSERT_TRUE(ends());
-    EXPECT_THAT(vm->console,
-                testing::HasSubstr(forks ? "keel: refused a new process, until `keel host raise-level`"
-                                         : run_natively("native", {"exec-in-place"}).console));
-    EXPECT_TRUE(vm->memory.read(0).starts_with("keelmem\2"));
-  }
-}
-
 TEST_P(Files, AVmWithoutARootNeverHasItsDiskTakenForOne) {
   prepare({.guest = "native", .arguments = {"left-open"}}, false);
   const SparseDisk before = stored_disk();

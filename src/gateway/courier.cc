@@ -29,8 +29,6 @@ void Courier::deliver(Submission submission, std::string_view head, std::string_
                       std::function<void(Delivery)> done) {
   KEEL_ASSERT(submission.vm_id);
   submission.owner = owner_;
-  // A gateway of 0.5.0 keeps the key of a read, and a repeat may come through either.
-  if (submission.idempotency && ports_.level() < kEighthLevel) submission.idempotency->only_reads = false;
   submission.body.reserve(head.size() + body.size() + kAroundHead);
   submission.body.append(http_guest::kWholeMark).append(head);
   const size_t head_size = submission.body.size();
@@ -64,13 +62,12 @@ void Courier::begin(const std::shared_ptr<Errand>& errand) {
 }
 
 Courier::Lane& Courier::lane_with_room(VmId vm) {
-  // A primary of 0.5.0 takes only names that a client could have too.
-  const std::string client = fmt::format(
-      "{}{}", ports_.level() >= kEighthLevel ? senders::kGatewayClient : "gateway-", to_hex(life_.value));
-  std::deque<Lane>& lanes = lanes_[{vm, client}];
+  std::deque<Lane>& lanes = lanes_[vm];
   const auto found =
       std::ranges::find_if(lanes, [](const Lane& lane) { return lane.open.size() < kRequestsPerLane; });
-  return found != lanes.end() ? *found : lanes.emplace_back(Lane{fmt::format("{}-{}", client, lanes.size())});
+  if (found != lanes.end()) return *found;
+  return lanes.emplace_back(
+      Lane{fmt::format("{}{}-{}", senders::kGatewayClient, to_hex(life_.value), lanes.size())});
 }
 
 Awaits Courier::next_list(Lane& lane) const {

@@ -13,7 +13,6 @@
 
 #include "base/lifetime.h"
 #include "protocol/wire/submission.h"
-#include "protocol/wire/version.h"
 
 namespace keel::gateway {
 
@@ -32,7 +31,6 @@ class Courier {
     std::function<void(Submission, Callback<std::string>, HasLeft)> submit;  // As Node::submit.
     std::function<Time()> now;
     std::function<void(Duration, std::function<void()>)> run_after;
-    std::function<Version()> level;
   };
 
   Courier(Ports ports, const HostId& host, BootId life, uint64_t first_number);
@@ -78,7 +76,7 @@ class Courier {
   const BootId life_;
   const std::string owner_;
   uint64_t next_number_;
-  std::map<std::pair<VmId, std::string>, std::deque<Lane>> lanes_;  // With what their names begin with.
+  std::map<VmId, std::deque<Lane>> lanes_;
   std::map<std::string, Errands> repeats_;  // By the likeness of the one on its way, for which they wait.
   Lifetime lifetime_;
 };

@@ -36,8 +36,7 @@ class CourierTest : public testing::Test {
                       sent_.push_back(std::move(submission));
                       answers_.push_back(std::move(done));
                     },
-                    [this] { return now_; }, [](Duration, const std::function<void()>& task) { task(); },
-                    [] { return kEighthLevel; }},
+                    [this] { return now_; }, [](Duration, const std::function<void()>& task) { task(); }},
                    HostId{"h1"},
                    BootId{0xabc},
                    100};

@@ -29,11 +29,9 @@ Courier::Ports ports_of(const Services& services) {
     };
     services.node.submit(std::move(submission), answered, std::move(has_left));
   };
-  return {submit, steady_now,
-          [&services](Duration delay, std::function<void()> task) {
+  return {submit, steady_now, [&services](Duration delay, std::function<void()> task) {
             run_after(services.core, delay, std::move(task));
-          },
-          [&services] { return services.node.level(); }};
+          }};
 }
 
 }  // namespace
@@ -42,7 +40,7 @@ Result<> check_gateway_certificate(const HostConfig& config) {
   return config.gateway_address ? load_gateway_tls(config).map([](const Tls&) {}) : Result<>();
 }
 
-// Numbers begin at the time, above any floor that a primary of 0.5.0 has from this host's earlier lives.
+// Numbers begin at the time, above any floor that a VM has kept from this host's earlier lives.
 FrontDoor::FrontDoor(const Services& services, IoThread& thread)
     : services_(services),
       thread_(thread),

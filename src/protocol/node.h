@@ -68,7 +68,8 @@ class Node {
   void replica_damaged(VmId vm, const std::string& why);  // It is repaired from its holder.
 
   // On any host.
-  Version level() const;
+  // For tests of the move of an inbox that an older release kept in the journal.
+  void defer_moves_to_pages(Time until);
   // Gets the guest's committed reply, following the VM through moves and failovers. Safe to repeat.
   // Once its caller has left, it is not tried again.
   void submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left = {});

@@ -83,8 +83,6 @@ struct Control {
   std::atomic<uint32_t> outlets;  // This and the next two are written before the first lease.
   std::array<std::atomic<uint64_t>, limits::kOutlets> next_swap, oldest_open_swap;
   std::atomic<uint32_t> report_up;
-  std::atomic<uint32_t> allows_paging;         // MachineStart::allows_paging. Before the first lease.
-  std::atomic<uint32_t> allows_copy_on_write;  // Likewise.
   std::atomic<uint64_t>
       terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.

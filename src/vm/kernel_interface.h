@@ -78,7 +78,7 @@ enum class KernelCall : uint32_t {
   // (serial, OwedRecord*). Gives the next that earlier programs were owed. Returns 1, or 0 if there is none,
   // or -EAGAIN while the list is being changed.
   next_inherited,
-  // (). Returns 0 if the next two may be used, and -ENOSYS while the cluster has hosts that lack them.
+  // (). Comes before the next two. Returns 0.
   start_paging = 0x1e0,
   // (address, size, kind). Changes the kind of mapped pages, and not what they hold. Returns 1 if that
   // changed
@@ -96,7 +96,7 @@ enum class KernelCall : uint32_t {
   take_piece = 0x200,
 
   // A runner older than wire version 8 gives -ENOSYS for these.
-  // (). Returns 0 if `set_kind` may be given kCopyOnWrite, and -ENOSYS while the cluster has older hosts.
+  // (). Comes before `set_kind` is given kCopyOnWrite. Returns 0.
   start_copying_on_write = 0x1e3,
   // (). Returns 1 if the holder takes protocol/ports/kernel_notes.h, as every later one then will.
   takes_notes = 0x1d9,

@@ -77,8 +77,6 @@ class RunnerMachine final : public Machine {
     if (!link_) return;
     link_->number_swaps(start_.outlets);
     link_->report_up(start_.report_up);
-    link_->allow_paging(start_.allows_paging);
-    link_->allow_copy_on_write(start_.allows_copy_on_write);
     link_->set_clock(start_.clock, start_.alive);
     if (start_.terminate) link_->terminate(*start_.terminate);
     if (start_.kill) link_->kill_program();

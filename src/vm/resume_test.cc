@@ -354,7 +354,7 @@ TEST_P(Resume, AThreadsTurnMayHaveEndedBeforeTheHostBooted) {
   }));
   vm->crash();
   page.state.wall_ns -= Duration(24h * 3650).count();  // It has been down for longer than this host is up.
-  vm->allows_copy_on_write = false;                    // Below level 8, its clock counts that.
+  page.state.kernel_version = 0;                       // The clock of an older kernel counts that.
   vm->memory.apply({{.sum = page_sum(page.bytes())}, {page.bytes(), kPageSize}});
   vm->resume();
   ASSERT_TRUE(ends());

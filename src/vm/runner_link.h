@@ -32,8 +32,6 @@ class RunnerLink {
   bool deliver_pieces(std::span<const Bytes> more = {});
   void number_swaps(const std::vector<SwapNumbers>& outlets);
   void report_up(bool wanted) { control_.report_up = wanted ? 1 : 0; }
-  void allow_paging(bool allowed) { control_.allows_paging = allowed ? 1 : 0; }
-  void allow_copy_on_write(bool allowed) { control_.allows_copy_on_write = allowed ? 1 : 0; }
   void allow_large_replies() { control_.large_replies = 1; }
   bool started() const { return control_.started != 0; }
   void terminate(uint64_t restart) { control_.terminate = restart | 1; }

@@ -144,23 +144,6 @@ TEST_F(CallKeys, UnreadResponsesWaitInPagesWhichTheyThenGiveBack) {
   for (uint32_t payment = 0; payment < kUnread; ++payment) EXPECT_EQ(arrivals(payment), 1);
 }
 
-class CallKeysAtLevel7 : public CallKeys {
- protected:
-  CallKeysAtLevel7() {
-    world.leases.swap(kSealKey, world.leases.get(kSealKey).revision,
-                      encode_seal({.cluster = 1, .level = kSeventhLevel, .least = kSeventhLevel}));
-  }
-};
-
-TEST_F(CallKeysAtLevel7, UseNoPageThatAnOlderHostLacks) {
-  ASSERT_EQ(told(call({.own_key = true})), kPaid);
-  pay_others(kMoreThanTheJournalKeeps);
-  wait(10s);
-  EXPECT_EQ(far_pages(A), 0);
-  EXPECT_NE(told(call({.own_key = true})), 0);
-  EXPECT_NOT_YET(arrivals() == 1);
-}
-
 class BusyCaller : public CallKeys {
  protected:
   BusyCaller() : CallKeys({.habits = {.never_rests = true}}) {}

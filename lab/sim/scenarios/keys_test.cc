@@ -85,14 +85,13 @@ TEST_F(KeyRoom, ReachesABackupThatWasAwayWhenItWasGiven) {
   expect_all_remembered();
 }
 
-// The parameters are when the fault strikes after the level has risen, and whether it takes every host.
+// The parameters are when the fault strikes after the move, and whether it takes every host.
 class MoveToPages : public Keys, public testing::WithParamInterface<std::tuple<int, bool>> {
  protected:
-  MoveToPages() : Keys(0) { set_level(kSeventhLevel - 1); }
+  MoveToPages() : Keys(0) { defer_until(Time::max()); }
 
-  void set_level(Version level) {
-    world.leases.swap(kSealKey, world.leases.get(kSealKey).revision,
-                      encode_seal({.cluster = 1, .level = level, .least = level}));
+  void defer_until(Time time) {
+    for (Host* host : {&A, &B, &C}) host->node().defer_moves_to_pages(time);
   }
 
   bool uses_pages(Host& host) {
@@ -105,7 +104,7 @@ class MoveToPages : public Keys, public testing::WithParamInterface<std::tuple<i
   }
 };
 
-TEST_P(MoveToPages, WaitsForTheLevelAndSurvivesALossOfPower) {
+TEST_P(MoveToPages, SurvivesALossOfPower) {
   const auto [after_us, everywhere] = GetParam();
   settle_many();
   wait(1s);
@@ -113,7 +112,7 @@ TEST_P(MoveToPages, WaitsForTheLevelAndSurvivesALossOfPower) {
 
   // An idle VM's next checkpoint is the move.
   const CheckpointNumber before = status().last;
-  set_level(kSeventhLevel);
+  defer_until(kLongAgo);
   ASSERT_TRUE(within(30s, [&] { return status().last > before; }));
   wait(after_us * 1us);
   for (Host* host : {&A, &B, &C}) {

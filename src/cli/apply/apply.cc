@@ -16,7 +16,6 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/wire/reasons.h"
-#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -247,15 +246,14 @@ Result<std::optional<RolloutRecord>> find_record(Crew& crew, const Plan& plan) {
   return record.vms.empty() ? std::nullopt : std::optional(record);
 }
 
-Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options& options, bool rolls_out) {
+Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options& options) {
   if (const auto stuck = plan.those([](const Step& step) { return !step.obstacle.empty(); }); !stuck.empty())
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
   if (Result<> safe = check_payers_can_be_ended(plan); !safe && !options.rollout.finish_within_s) return safe;
   if (Result<> free = check_hostnames(crew.api(), plan, options.accept_repeats); !free || options.only_plan)
     return free;
-  return (rolls_out ? check_hosts_can_roll_out(crew) : Result<>())
-      .and_then([&] { return options.rollout.kill ? Result<>() : check_jobs_have_ended(plan); })
+  return (options.rollout.kill ? Result<>() : check_jobs_have_ended(plan))
       .and_then([&] { return options.no_way_back ? Result<>() : check_way_back(plan); })
       .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); });
 }
@@ -291,14 +289,14 @@ uint64_t highest_fence(const Plan& plan) {
 }
 
 // Gives what the result has besides the plan.
-Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options, uint32_t level,
+Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options,
                        Claim* announced) {
   const Result<std::optional<RolloutRecord>> found = find_record(crew, plan);
   if (!found) return pass_on(found);
   const std::optional<RolloutRecord>& record = *found;
   if (record && record->state == RolloutRecord::State::aborting)
     return pass_on(go_on_aborting(cli, crew, plan, options, *record));
-  const Result<> allowed = check_plan(cli, crew, plan, options, record.has_value());
+  const Result<> allowed = check_plan(cli, crew, plan, options);
   if (!allowed || options.only_plan) return allowed.map([] { return Json::object(); });
 
   Watch watch(crew, options.rollout.watch_s);
@@ -308,7 +306,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
     });
   };
   Claim claim(crew, with_others(record, plan));
-  const bool claims = record || (level >= kSeventhLevel && !plan.json().at("changes").empty());
+  const bool claims = record || !plan.json().at("changes").empty();
   if (const Result<> taken = claims ? claim.take(highest_fence(plan), announced) : Result<>(); !taken)
     return pass_on(taken);
   Result<> done =
@@ -323,7 +321,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
           .and_then([&] { return check_all_have_run(crew, plan); })
           .and_then([&] { return change_hostnames(crew.api(), plan, options.accept_repeats); })
           .and_then([&] {
-            return prune_while_all_serve(crew, plan, {options.prune, options.rollout.kill, level}, watch);
+            return prune_while_all_serve(crew, plan, {options.prune, options.rollout.kill}, watch);
           });
   if (claims && !claim.may_have_marks()) {
     if (Result<> erased = claim.erase(); done) done = std::move(erased);
@@ -371,11 +369,7 @@ Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   Result<std::vector<Declaration>> declarations = read_declarations(options.file);
   if (!declarations) return pass_on(declarations);
   Crew crew(cli, api);
-  const Result<uint32_t> level = read_level(crew);
-  if (!level) return pass_on(level);
-  if (*level >= kEighthLevel) {
-    for (Declaration& declared : *declarations) declared.spec.declarations.grace.emplace(declared.grace);
-  }
+  for (Declaration& declared : *declarations) declared.spec.declarations.grace.emplace(declared.grace);
   const Result<Names> scope = make_way(crew, *declarations, options.only_plan).and_then([&] {
     return find_scope(crew, *declarations, options.prune);
   });
@@ -384,7 +378,7 @@ Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   // one that changes nothing writes nothing.
   std::optional<Claim> intent;
   const auto announce = [&] {
-    if (options.only_plan || *level < kSeventhLevel) return Result<>();
+    if (options.only_plan) return Result<>();
     return intent.emplace(crew, RolloutRecord{.state = RolloutRecord::State::committed, .others = *scope})
         .announce();
   };
@@ -393,7 +387,7 @@ Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
     const bool changes = !plan.json().at("changes").empty();
     const auto check = [&] { return intent ? check_no_rollout_since(crew, plan) : Result<>(); };
     return (changes && !intent ? announce().and_then(check) : Result<>())
-        .and_then([&] { return carry_out(cli, crew, plan, options, *level, intent ? &*intent : nullptr); })
+        .and_then([&] { return carry_out(cli, crew, plan, options, intent ? &*intent : nullptr); })
         .map_error(midway)
         .map([&](Json result) {
           result.update(plan.json());
@@ -412,17 +406,15 @@ Result<Names> abort_rollout(const Cli& cli, Crew& crew, const Unfinished& rollou
                             bool yes) {
   const std::string harm = fmt::format("takes back the rollout of {}, and restarts those that it has changed",
                                        some_of(rollout.record.vms));
-  return check_hosts_can_roll_out(crew)
-      .and_then([&] { return yes ? Result<>() : get_consent(cli, harm); })
-      .and_then([&] {
-        return claim_to_abort(crew, rollout)
-            .and_then([&](Claim claim) {
-              return go_back(claim, way).and_then([&](const Names& returned) {
-                return check_none_is_left_down(crew, claim.record().vms).map([&] { return returned; });
-              });
-            })
-            .map_error(midway);
-      });
+  return (yes ? Result<>() : get_consent(cli, harm)).and_then([&] {
+    return claim_to_abort(crew, rollout)
+        .and_then([&](Claim claim) {
+          return go_back(claim, way).and_then([&](const Names& returned) {
+            return check_none_is_left_down(crew, claim.record().vms).map([&] { return returned; });
+          });
+        })
+        .map_error(midway);
+  });
 }
 
 Result<> abort(const Cli& cli, ApiClient& api, const Options& options) {

@@ -7,7 +7,6 @@
 #include "cli/wait.h"
 #include "protocol/records/record.h"
 #include "protocol/wire/reasons.h"
-#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -28,8 +27,7 @@ Result<> delete_if_it_matches(ApiClient& api, const Step& step, const Pruning& h
   }
   Json labels = vm->at("labels");
   labels.erase(kRolloutLabel);
-  const std::string condition = how.level >= kEighthLevel ? "&labels=" + url_escape(to_text(labels)) : "";
-  return delete_vm(api, *vm, /*accept_loss=*/false, condition);
+  return delete_vm(api, *vm, /*accept_loss=*/false, "&labels=" + url_escape(to_text(labels)));
 }
 
 }  // namespace

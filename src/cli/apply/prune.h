@@ -8,7 +8,6 @@ namespace keel::cli {
 struct Pruning {
   std::string selector;
   bool kills = false;  // It may delete a job that is unfinished.
-  uint32_t level = 0;  // The cluster's.
 };
 
 // Whether the file's VMs have shown enough for the others to go.

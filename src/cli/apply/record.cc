@@ -9,7 +9,6 @@
 #include "protocol/limits.h"
 #include "protocol/records/record.h"
 #include "protocol/wire/reasons.h"
-#include "protocol/wire/version.h"
 
 namespace keel::cli {
 
@@ -95,18 +94,6 @@ std::string draw_driver() {
   return fmt::format("{:08x}{:08x}", random(), random());
 }
 
-Result<Json> read_versions(Crew& crew) {
-  Json versions;
-  const auto read = [&](ApiClient& api, size_t) {
-    return api.get("/v1/status").and_then([&](const Json& status) -> Result<> {
-      versions = status.at("versions");
-      if (versions.at("level").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
-      return {};
-    });
-  };
-  return crew.run("asking the hosts' versions", 1, read).map([&] { return std::move(versions); });
-}
-
 }  // namespace
 
 bool RolloutRecord::overlaps(const Names& names) const {
@@ -121,11 +108,7 @@ bool RolloutRecord::concerns(const Names& names) const {
 Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew) {
   std::vector<RolloutRecord> all;
   const auto read = [&](ApiClient& api, size_t) -> Result<> {
-    Result<Rollouts> stored = read_valid(api);
-    if (stored) all = std::move(stored->all);
-    // A host of 0.4.0 has no such route, and no rollout begins beside one.
-    if (stored || stored.error().code == Errc::not_found) return {};
-    return pass_on(stored);
+    return read_valid(api).map([&](Rollouts stored) { all = std::move(stored.all); });
   };
   return crew.run("reading the rollouts", 1, read).map([&] { return std::move(all); });
 }
@@ -134,20 +117,6 @@ Result<> take_from_others(Crew& crew, const Names& vms) {
   return change_rollouts(crew, [&](Rollouts& rollouts) {
     rollouts.take_from_others(vms);
     return Result<>();
-  });
-}
-
-Result<uint32_t> read_level(Crew& crew) {
-  return read_versions(crew).map([](const Json& versions) { return versions.at("level").get<uint32_t>(); });
-}
-
-Result<> check_hosts_can_roll_out(Crew& crew) {
-  return read_versions(crew).and_then([](const Json& versions) -> Result<> {
-    const auto is_old = [](const Json& version) { return version < kSeventhLevel; };
-    if (!is_old(versions.at("level")) || std::ranges::none_of(versions.at("hosts"), is_old)) return {};
-    return fail(Errc::conflict,
-                "nothing was changed, because a rollout needs every host to be of 0.5.0. Until they are, use "
-                "the `keel` of 0.4.0");
   });
 }
 

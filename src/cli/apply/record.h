@@ -37,9 +37,6 @@ struct RolloutRecord {
 Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew);
 // Takes these VMs from the `others` of every record.
 Result<> take_from_others(Crew& crew, const Names& vms);
-Result<uint32_t> read_level(Crew& crew);
-// A host of 0.4.0 neither keeps a record nor fences a VM.
-Result<> check_hosts_can_roll_out(Crew& crew);
 tl::unexpected<Error> overtaken();
 tl::unexpected<Error> in_other_rollout(const Names& vms);
 

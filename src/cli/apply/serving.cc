@@ -223,9 +223,7 @@ bool Watch::waits_for_outlet(Vm& vm) {
   const Result<Json> now = crew_.api().get_vm(vm.step->name);
   if (!now) return true;
   const Json pending = now->value("pending_outputs", Json());
-  // A host of 0.5.0 gives only counts.
-  if (pending.is_null())
-    return now->at("swaps_issued") != now->at("swaps_answered") || now->value("open_calls", 0) > 0;
+  if (pending.is_null()) return true;  // It has no primary to say.
   const auto is_awaited = [](const Json& outlet) { return outlet.at("awaited").get<bool>(); };
   if (std::ranges::none_of(pending, is_awaited)) vm.has_heard_outlets = true;
   // A busy program always has some output open. That explains its silence, but only an outlet that answers

@@ -66,12 +66,9 @@ class BaseWish {
     KEEL_TRY(now);
     backup_ = now->value("backup", Json());
     const uint64_t base = backup_.is_null() ? 0 : backup_.at("base").get<uint64_t>();
-    if (asked_ && base > asked_->base) ++later_bases_;
-    if (asked_ && !backup_.is_null() && is_met()) return kDone;
+    if (asked_ && !backup_.is_null() && backup_.at("wish_met") >= asked_->wish) return kDone;
     const Json primary = Json::array({now->at("id"), now->at("generation")});
-    const bool stands = asked_ && asked_->primary == primary && !backup_.is_null() &&
-                        (numbers_wishes() || base == asked_->base);
-    if (asked_) asked_->base = std::max(asked_->base, base);
+    const bool stands = asked_ && asked_->primary == primary && !backup_.is_null();
     if (!stands) {
       const Result<Json> answer =
           api_.json("POST", fmt::format("{}/backup?replace_base={}", vm_target(vm_), base));
@@ -79,7 +76,7 @@ class BaseWish {
         if (asked_) asked_->primary = nullptr;
         return answer ? Pending("its base has just changed") : pass_on(answer);
       }
-      asked_ = {primary, base, answer->value("wish", Json())};
+      asked_ = {primary, answer->at("wish")};
     }
     if (only_ask) return kDone;
     return backup_.is_null() || is_blank(backup_.at("trouble")) ? "a new base is being sent"
@@ -89,24 +86,13 @@ class BaseWish {
  private:
   struct Asked {
     Json primary;
-    uint64_t base = 0;  // The latest that has been seen.
     Json wish;
   };
-
-  bool numbers_wishes() const {
-    return !asked_->wish.is_null() && !backup_.value("wish_met", Json()).is_null();
-  }
-
-  // With a host of 0.5.0, only the second base to end is known to have begun after the wish.
-  bool is_met() const {
-    return numbers_wishes() ? backup_.at("wish_met") >= asked_->wish : later_bases_ >= 2;
-  }
 
   ApiClient& api_;
   const std::string& vm_;
   Json backup_;
   std::optional<Asked> asked_;
-  int later_bases_ = 0;
 };
 
 Result<> replace_base(const Cli& cli, ApiClient& api, const std::string& vm, const WaitOptions& wait) {

@@ -49,9 +49,6 @@ void look_up_rest(const Services& services, const std::vector<HostId>& hosts,
 
 void check_preferred_site(const Services& services, const std::string& site, const Callback<>& done) {
   if (site.empty()) return done({});
-  if (services.node.level() < kSeventhLevel)
-    return done(fail(Errc::conflict, reason::kOlderHost,
-                     "a VM can prefer a site only after `keel host raise-level`"));
   if (hosts_in_site(services.addresses.records(), site)) return done({});
   judge_by_listing(
       services, [site](const Records& all) { return hosts_in_site(all, site).map([](const auto&) {}); },

@@ -141,17 +141,18 @@ Result<> check_kernels(const Overview& overview) {
 }
 
 void end_upgrade(const Services& services, const Exchange& exchange) {
-  const bool before_seventh = services.node.level() < kSeventhLevel;
-  gather_cluster(services, exchange, [&services, exchange, before_seventh](const Overview& overview) {
-    if (before_seventh) {
-      if (const Result<> renewed = check_kernels(overview); !renewed) return exchange.refuse(renewed.error());
-    }
-    services.on_core([&services, exchange] {
-      raise_level(services.leases, exchange.then([exchange](Version level) {
-        exchange.reply({{"level", level}});
-      }));
+  const auto raise = [&services, exchange] {
+    raise_level(services.leases, exchange.then([exchange](Version level) {
+      exchange.reply({{"level", level}});
+    }));
+  };
+  services.leases.get(kSealKey, exchange.then([&services, exchange, raise](const Entry& seal) {
+    if (!decode_seal(seal).kernels_unchecked) return raise();
+    gather_cluster(services, exchange, [&services, exchange, raise](const Overview& overview) {
+      const Result<> renewed = check_kernels(overview);
+      renewed ? services.on_core(raise) : exchange.refuse(renewed.error());
     });
-  });
+  }));
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "client/errors.h"
 #include "host/api/forward.h"
 #include "host/api/hostname_routes.h"
-#include "host/api/overview.h"
 #include "host/api/vm_view.h"
 #include "host/backups.h"
 #include "protocol/holder/deletion.h"
@@ -53,24 +52,6 @@ void delete_on_holder(const Services& services, const Exchange& original, const 
   });
 }
 
-// A holder of 0.5.0 would delete the VM unasked, and cannot seal it. So its report has to do.
-void delete_beside_older_hosts(const Services& services, const Exchange& exchange, const Change& change) {
-  gather_vm(services, exchange, [&services, exchange, change](const Overview& overview) {
-    const std::vector<VmView> views = view_vms(overview);
-    const VmStatus* status = views.empty() ? nullptr : views.front().status;
-    if (status != nullptr && status->pending) return delete_on_holder(services, exchange, change);
-    const std::string& vm = exchange.names().vm;
-    if (status == nullptr || status->state == VmState::paused || status->state == VmState::starting)
-      return exchange.refuse(
-          would_lose_output(vm, "has no primary to say whether any output is pending", "Wait"));
-    if (status->swaps_issued > status->swaps_answered ||
-        status->open_calls + status->calls_in_doubt + status->owed_swaps > 0)
-      return exchange.refuse(
-          would_lose_output(vm, "has swaps or calls that are open, owed or in doubt", "See `keel vm show`"));
-    delete_at_once(services, exchange, change);
-  });
-}
-
 }  // namespace
 
 void delete_vm(const Services& services, const Exchange& exchange, const Change& change) {
@@ -91,8 +72,7 @@ void delete_vm(const Services& services, const Exchange& exchange, const Change&
         VmRecord tombstone = *record;
         tombstone.goal = *goal;
         settle_doubt_by_record(services, exchange, tombstone);
-        (services.node.level() < kEighthLevel ? delete_beside_older_hosts : delete_on_holder)(
-            services, exchange, change);
+        delete_on_holder(services, exchange, change);
       });
 }
 

@@ -9,7 +9,6 @@
 #include "host/api/question.h"
 #include "host/api/routes.h"
 #include "protocol/limits.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -61,19 +60,6 @@ uint64_t draw() {
   return std::uniform_int_distribution<uint64_t>()(random);
 }
 
-// A host that has just started knows no level, so it refuses only on the lease store's word.
-void copy_on_holder(const Services& services, const Exchange& original, Duration work, WithRecord next) {
-  if (services.node.level() >= kSeventhLevel)
-    return with_record_on_holder(services, original, work, std::move(next));
-  const auto decide = [&services, original, work, next = std::move(next)](const Result<>& checked) {
-    if (!checked || services.node.level() >= kSeventhLevel)
-      return with_record_on_holder(services, original, work, next);
-    original.refuse(
-        fail(Errc::conflict, reason::kOlderHost, "files can be copied only after `keel host raise-level`"));
-  };
-  services.node.check_lease_store(with_deadline<void>(services.core, kStoreWait, kStoreIsLate, decide));
-}
-
 Result<std::string> read_path(const Exchange& exchange) {
   std::string path = exchange.parameter("path").value_or("");
   if (path.starts_with('/') && path.size() < PATH_MAX && path.find('\0') == std::string::npos) return path;
@@ -107,7 +93,7 @@ void copy_out(const Services& services, const Exchange& original) {
     ask_about_files(services, exchange, record, files::Ask::copy_out, Bytes(path), files::kLargestCopyArchive,
                     reply);
   };
-  copy_on_holder(services, original, kQuestionPatience, read);
+  with_record_on_holder(services, original, kQuestionPatience, read);
 }
 
 struct Order {
@@ -203,7 +189,7 @@ void copy_in(const Services& services, const Exchange& original) {
           [=, &services, copy = std::move(*copy)] { deliver(services, exchange, record, copy); });
     });
   };
-  copy_on_holder(services, original, kCopyPatience, write);
+  with_record_on_holder(services, original, kCopyPatience, write);
 }
 
 }  // namespace

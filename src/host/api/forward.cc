@@ -2,7 +2,6 @@
 
 #include "client/errors.h"
 #include "host/api/routes.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -97,30 +96,15 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
 // On the core thread. A returning link delivers a change ahead of its caller's close, so that is waited for.
 void begin(const Services& services, const Exchange& exchange, const std::function<void()>& work,
            Duration waited = {}) {
+  // Hosts may still be running that would misread what this one writes or passes on.
+  if (exchange.request().method != "GET" && services.node.awaits_lift())
+    return exchange.refuse(fail(Errc::unavailable, "this host waits for the cluster's level to rise"));
   if (exchange.request().caller_is_heard()) {
     const Result<> timely = may_begin(exchange);
     return timely ? work() : exchange.refuse(timely.error());
   }
   if (waited >= kProbe) return exchange.refuse(fail(Errc::unavailable, "its caller cannot be reached"));
   run_after(services.core, kListen, [=, &services] { begin(services, exchange, work, waited + kListen); });
-}
-
-// A host that has just started takes the level for the lowest, and any host hears of a rise a moment late. So
-// a refusal for the level is final only on the lease store's word.
-void doubt_refusals_for_level(const Services& services, const Exchange& exchange) {
-  if (services.node.level() >= kSeventhLevel) return;
-  exchange.review_answer([&services](HttpResponse response, const HttpRespond& send) {
-    constexpr int kConflict = 409;
-    if (response.status != kConflict || !check_response(response).error().is(reason::kOlderHost))
-      return send(std::move(response));
-    const auto decide = [&services, response, send](const Result<>& checked) {
-      if (checked && services.node.level() < kSeventhLevel) return send(response);
-      send(error_response(
-          {Errc::unavailable, checked ? "this host has only now learnt the cluster's level; try again"
-                                      : "the cluster's level is not known: " + checked.error().message}));
-    };
-    services.on_core([&services, decide] { services.node.check_lease_store(decide); });
-  });
 }
 
 }  // namespace
@@ -171,10 +155,7 @@ void find_record(const Services& services, const std::string& vm, Callback<VmRec
 
 std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler) {
   return [&services, handler](const Exchange& exchange) {
-    begin_on_core(services, exchange, [&services, handler, exchange] {
-      doubt_refusals_for_level(services, exchange);
-      handler(services, exchange);
-    });
+    begin_on_core(services, exchange, [&services, handler, exchange] { handler(services, exchange); });
   };
 }
 

@@ -2,7 +2,6 @@
 
 #include "gateway/hostnames.h"
 #include "host/api/forward.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -132,11 +131,6 @@ void grant(const Services& services, const Exchange& exchange, const Wish& wish,
 void expose(const Services& services, const Exchange& exchange) {
   const Result<Wish> read = read_wish(exchange);
   if (!read) return exchange.refuse(read.error());
-  if (services.node.level() < kSeventhLevel) {
-    return exchange.refuse(fail(Errc::conflict, reason::kOlderHost,
-                                "a host of 0.4.0 would not keep idempotency keys: finish the upgrade with "
-                                "`keel host raise-level` first"));
-  }
   const auto with_vm = [&services, exchange, wish = *read](const Result<VmRecord>& record) mutable {
     // A check may be for a VM that is about to be created.
     if (!record && !(wish.only_checks && record.error().code == Errc::not_found))

@@ -8,7 +8,6 @@
 #include "host/api/routes.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
-#include "protocol/wire/reasons.h"
 #include "protocol/wire/senders.h"
 
 namespace keel::host {
@@ -139,10 +138,8 @@ void give_numbering(const Services& services, const Exchange& exchange, const st
 }
 
 void identify(const Services& services, const Exchange& exchange) {
-  // A primary of 0.4.0 would take the question for a request.
   const HttpFields& headers = exchange.request().headers;
-  if (const auto client = headers.find(kClientHeader);
-      client != headers.end() && services.node.level() >= kSeventhLevel)
+  if (const auto client = headers.find(kClientHeader); client != headers.end())
     return give_numbering(services, exchange, client->second);
   const auto reply = [](const Exchange& to, VmId id) { to.reply(identity_json(to, id)); };
   // Its primary need not wait for the lease store.
@@ -153,9 +150,7 @@ void identify(const Services& services, const Exchange& exchange) {
     find_record(services, there.names().vm,
                 there.then([=](const VmRecord& record) { reply(there, record.id); }));
   };
-  const Version level = services.node.level();
   read_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
-    if (services.node.level() > level) return identify(services, exchange);  // The read has shown that.
     if (record) return reply(exchange, record->id);
     const Result<> held = Shares::hold(exchange.request().place, Shares::Use::look_up, 1);
     held ? on_holder(services, exchange, on_its_holder) : exchange.refuse(held.error());
@@ -197,11 +192,6 @@ void assign_client(const Services& services, const Exchange& original) {
 }
 
 void forget_client(const Services& services, const Exchange& original) {
-  if (services.node.level() < kSeventhLevel) {
-    return original.refuse(fail(Errc::conflict, reason::kOlderHost,
-                                "a host of 0.4.0 would let a forgotten client's requests run again: finish "
-                                "the upgrade with `keel host raise-level` first"));
-  }
   on_holder(services, original, [&services](const Exchange& exchange) {
     const PathNames& names = exchange.names();
     const auto reply = [exchange, names] { exchange.reply({{"vm", names.vm}, {"forgotten", names.client}}); };

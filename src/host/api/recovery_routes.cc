@@ -7,7 +7,6 @@
 #include "protocol/records/names.h"
 #include "protocol/records/salvage.h"
 #include "protocol/timing.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -15,16 +14,6 @@ namespace {
 constexpr Duration kSurveyWait = 1s;
 // A survivor that has just started, or has just heard of a claim, waits out a lease that nobody may hold.
 constexpr Duration kLeaseWait = 2 * timing::kLongestLease;
-
-// The survivor's host has the last word on the plan, and an older one knows of no ids.
-Result<> check_survivor_can_act(const Services& services, const VmRecord& record, const Salvage& plan) {
-  const HostRecord* host = services.addresses.find(plan.survivor);
-  if (host == nullptr || host->version >= kSeventhLevel) return {};
-  return fail(Errc::conflict, reason::kOlderHost,
-              "{0} needs force, and its freshest replica is on {1}, whose release cannot check a plan: "
-              "restart {1} with 0.5.0 or later on the same disk, and try again",
-              record.name, plan.survivor);
-}
 
 void with_plan(const Services& services, const Exchange& exchange, const VmRecord& record,
                const std::function<void(const Salvage&)>& use) {
@@ -61,10 +50,8 @@ Json plan_json(const VmRecord& record, const Salvage& plan) {
 
 void show_plan(const Services& services, const Exchange& exchange) {
   services.node.read_record(exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
-    with_plan(services, exchange, record, [=, &services](const Salvage& plan) {
-      const Result<> possible = check_survivor_can_act(services, record, plan);
-      possible ? exchange.reply(plan_json(record, plan)) : exchange.refuse(possible.error());
-    });
+    with_plan(services, exchange, record,
+              [=](const Salvage& plan) { exchange.reply(plan_json(record, plan)); });
   }));
 }
 
@@ -91,9 +78,7 @@ void try_recovery(const Services& services, const Exchange& exchange, Time until
           fail(Errc::conflict, "{} is at generation {}; look again", record.name, record.generation));
     }
     with_plan(services, exchange, record, [=, &services](const Salvage& plan) {
-      const Result<> allowed = check_consent(record, plan, *accepted).and_then([&] {
-        return check_survivor_can_act(services, record, plan);
-      });
+      const Result<> allowed = check_consent(record, plan, *accepted);
       if (!allowed) return exchange.refuse(allowed.error());
       if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
       services.node.force(record, while_holding<VmRecord>(services, forced), plan.holder_is_stuck);

@@ -66,7 +66,7 @@ uint64_t hash_of(const Exchange& exchange, const Program& program, const std::st
                                 given("root"),
                                 given("health"),
                                 {has_files(program.environment) ? digest + program.name : digest}}));
-  // Without these it is the id that a host of 0.4.0 gives the same request.
+  // Without these it is the id that 0.4.0 stored for the same request.
   const std::vector declarations{given("kind"), given("run"), given("reconciles")};
   return declarations == decltype(declarations)(3) ? id : hash64(encode(declarations), id);
 }
@@ -86,18 +86,14 @@ uint64_t full_hash_of(const Exchange& exchange, const NewProgram& with) {
   return safe_to_end ? hash64(encode(*safe_to_end), id) : id;
 }
 
-// A repeat may reach a host of 0.5.0, or follow an attempt that did, and must then have the id which that
-// gives.
+// A repeat of a restart that was made below level 8 must have the id that it had then.
 Result<uint64_t> id_of(const Node& node, const Exchange& exchange, VmId vm, const RestartRequest& request) {
   const std::string name = *exchange.parameter("request");
   const Program& program = request.with.program;
   const uint64_t older =
       request.back ? hash64(name, *request.back) : hash_of(exchange, program, program.sha256);
   if (node.knows_restart(vm, older)) return older;
-  const uint64_t id =
-      node.level() < kEighthLevel
-          ? older
-          : past_restarts::id_of(name, request.back ? older : full_hash_of(exchange, request.with));
+  const uint64_t id = past_restarts::id_of(name, request.back ? older : full_hash_of(exchange, request.with));
   const bool may_have_other_times =
       request.with.files && !program.sha256.empty() && !name.starts_with(files::kDrawnRequest);
   if (!may_have_other_times || node.knows_restart(vm, id)) return id;

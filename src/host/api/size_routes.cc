@@ -7,7 +7,6 @@
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "protocol/limits.h"
-#include "protocol/wire/reasons.h"
 #include "vm/loader.h"
 
 namespace keel::host {
@@ -27,8 +26,7 @@ Result<uint32_t> read_pages(const Exchange& exchange, std::string_view name, siz
   return static_cast<uint32_t>(*mib * kPagesInMib);
 }
 
-// On the holder.
-Result<> check_growth(const Services& services, const VmRecord& record, ImageSizes sizes) {
+Result<> check_growth(const VmRecord& record, ImageSizes sizes) {
   if (sizes.key_pages < record.sizes.key_pages) {
     return fail(Errc::conflict, "{} has {} MiB of room for keys, which cannot shrink", record.name,
                 record.sizes.key_pages / kPagesInMib);
@@ -36,13 +34,6 @@ Result<> check_growth(const Services& services, const VmRecord& record, ImageSiz
   if (!holds(sizes, record.sizes)) {
     return fail(Errc::conflict, "{} has {} MiB of memory and {} MiB of disk, and neither can shrink",
                 record.name, record.sizes.memory_pages / kPagesInMib, record.sizes.disk_pages / kPagesInMib);
-  }
-  const Result<std::optional<Program>> program = services.node.program(record.id);
-  if (!program) return pass_on(program);
-  if (*program && has_files((*program)->environment) && sizes.disk_pages != record.sizes.disk_pages &&
-      services.node.level() < kSeventhLevel) {
-    return fail(Errc::conflict, reason::kOlderHost,
-                "the disk of a VM with a root can grow only after `keel host raise-level`");
   }
   return {};
 }
@@ -62,7 +53,7 @@ void grow(const Services& services, const Exchange& original) {
         exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
           const Result<ImageSizes> sizes = read_sizes(exchange, record.sizes);
           const Result<> possible =
-              sizes.and_then([&](ImageSizes wanted) { return check_growth(services, record, wanted); });
+              sizes.and_then([&](ImageSizes wanted) { return check_growth(record, wanted); });
           if (!possible) return exchange.refuse(possible.error());
           const auto reply =
               exchange.then([exchange](const VmRecord& grown) { exchange.reply(record_json(grown)); });

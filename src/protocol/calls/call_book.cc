@@ -28,8 +28,6 @@ namespace {
 // Beyond what a program may have open, this leaves room for earlier programs' calls and for those in doubt.
 constexpr size_t kUnansweredCalls = 4 * limits::kOpenSwaps;
 constexpr size_t kUnansweredBytes = 2 * limits::kOpenCallBytes;
-// Their operator has answered for them, so they hold up nothing.
-constexpr size_t kResolvedCalls = 16384;
 
 auto calls_in(const DeviceState& state) {
   return std::ranges::subrange(state.extensions.lower_bound({extension::kCall, ""}),
@@ -210,12 +208,12 @@ const Call* CallBook::oldest_attended() const {
   return index_.attended.empty() ? nullptr : find(*index_.attended.begin());
 }
 
-void CallBook::trim(const std::optional<Overflow>& overflow) {
-  for (const auto& [settled, most] : {std::pair{&index_.resolved, overflow ? 0 : kResolvedCalls},
-                                      {&index_.remembered, limits::kRememberedCalls}}) {
+void CallBook::trim(const Overflow& overflow) {
+  for (const auto& [settled, most] :
+       {std::pair{&index_.resolved, size_t{0}}, {&index_.remembered, limits::kRememberedCalls}}) {
     while (settled->size() > most) {
       const Call& oldest = *find(settled->begin()->second);
-      if (overflow && oldest.effect != Effect::none && !overflow->keep_key(oldest)) break;
+      if (oldest.effect != Effect::none && !overflow.keep_key(oldest)) break;
       erase(oldest.id);
     }
   }
@@ -224,7 +222,7 @@ void CallBook::trim(const std::optional<Overflow>& overflow) {
     put(*find(index_.remembered_with_response.begin()->second), std::nullopt, "");
   while (is_full() && !index_.owed_with_response.empty()) {
     Call call = *find(*index_.owed_with_response.begin());
-    if (overflow && overflow->keep_response(call.id, response(call.id))) {
+    if (overflow.keep_response(call.id, response(call.id))) {
       call.paged_bytes = static_cast<uint32_t>(response(call.id).size());
     } else if (call.effect == Effect::none) {
       call.key_is_programs = false;  // So that a retry is sent.

@@ -130,9 +130,8 @@ class CallBook {
     std::function<bool(const Call&)> keep_key;
     std::function<bool(CallId, std::string_view)> keep_response;
   };
-  // Gives up the oldest settled calls and responses that are over the limits. Without an overflow, their keys
-  // are forgotten, and so are owed responses.
-  void trim(const std::optional<Overflow>& overflow = std::nullopt);
+  // Moves the oldest settled calls and responses that are over the limits to the overflow.
+  void trim(const Overflow& overflow);
 
  private:
   struct Usage {

@@ -17,7 +17,7 @@ TEST(CallBook, RefusesNewCallsAndForgetsNoneThatIsOwed) {
               .digest = number,
               .debt = number,
               .unattended = true});
-    book.trim();
+    book.trim({[](const Call&) { return true; }, [](CallId, std::string_view) { return false; }});
   };
   for (uint64_t number = 1; number < limits::kOwedCalls; ++number) owe(number);
   EXPECT_TRUE(book.has_room("bank", 1));

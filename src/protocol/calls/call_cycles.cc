@@ -5,7 +5,6 @@
 namespace keel {
 namespace {
 
-// A host of 0.5.0 takes the question for one about this client's numbers.
 constexpr std::string_view kClient = "vm:waits";
 constexpr Duration kPauseForEachItem = 100us;  // So that long answers take little of a link.
 

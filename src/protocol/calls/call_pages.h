@@ -1,5 +1,5 @@
 // What a VM keeps of its calls in pages, since the journal has no room for it: the keys of calls that are
-// over, and responses that no program has read yet. It is written only from the eighth level.
+// over, and responses that no program has read yet.
 #pragma once
 
 #include "protocol/calls/call_book.h"

@@ -63,7 +63,7 @@ TEST(CallBook, KeysOutlastTheirResponsesAndOwedResponsesGoLast) {
               .key_lifetime = 1h,
               .debt = number % 2},
              "", std::string(limits::kRememberedCallBytes / 4, 'r'));
-    book.trim();
+    book.trim({[](const Call&) { return true; }, [](CallId, std::string_view) { return false; }});
   }
   const CallBook recalled(journal);
   for (uint64_t number = 1; number <= 12; ++number) {

@@ -341,8 +341,7 @@ void Calls::store_answer(Call call) {
   call.senders.clear();
   call.key_header.clear();
   if (!call.key_is_programs) call.key.clear();
-  // A holder of 0.5.0 would take a refusal that is kept for the key's outcome.
-  if (call.key_is_programs && is_redirect(answer.status) && context_.level() >= kEighthLevel) {
+  if (call.key_is_programs && is_redirect(answer.status)) {
     call.print.follow_up = digest_after_redirect(
         call.outlet, parse_call(book_.request(call.id)).value_or(CallRequest{}), answer.response.view());
   }

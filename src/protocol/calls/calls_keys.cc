@@ -264,10 +264,6 @@ void Calls::file_answered(Call call, std::optional<std::string> response) {
 }
 
 void Calls::trim() {
-  // A host may learn of the level later than the VM's last primary did.
-  const auto& tables = journal_.state().tables;
-  if (context_.level() < kEighthLevel && tables.lower_bound(Table::Name::call_keys) == tables.end())
-    return book_.trim();
   book_.trim(CallBook::Overflow{
       [this](const Call& call) { return pages_->add_key(call); },
       [this](CallId id, std::string_view response) { return pages_->add_response(id, response); }});

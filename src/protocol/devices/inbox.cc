@@ -65,7 +65,7 @@ Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit,
                                  [this](const RequestKey& key, const Awaited::Reply& reply) {
                                    if (!reply.place) file(key, reply.digest, reply.text);
                                  },
-                                 [this] { return tables_->pages_awaited_replies(); }}),
+                                 [this] { return tables_->paged_clients() != nullptr; }}),
       last_ticket_(generation.value << kTicketBits & INT64_MAX),  // A kernel takes a higher one for an error.
       now_(now()) {
   recall_open();
@@ -171,7 +171,7 @@ bool Inbox::is_past(const RequestKey& key) const {
          (floor_of(key.client, client->owner) >= key.number || clients().find_request(key));
 }
 
-// Below the seventh level, the journal's own events put a reply among the latest.
+// Until the clients are in pages, the journal's own events put a reply among the latest.
 void Inbox::file(const RequestKey& key, uint64_t digest, const std::optional<std::string>& reply) {
   if (PagedClients* paged = tables_->paged_clients())
     paged->file(key, {digest, inbox_notes::tag_of(journal_.state(), key)}, reply);
@@ -182,8 +182,7 @@ void Inbox::keep_reply(uint64_t ticket, const RequestKey& key, uint64_t digest,
   if (tables_->paged_clients() == nullptr) return journal_.record(device::Replied{ticket, reply});
   if (journal_.state().awaited.lists(key)) {
     AwaitedPages& pages = tables_->awaited();
-    if (!reply || !tables_->pages_awaited_replies() || !pages.is_needed_for(*reply))
-      return journal_.record(device::Replied{ticket, reply});
+    if (!reply || !pages.is_needed_for(*reply)) return journal_.record(device::Replied{ticket, reply});
     // Only a guest that has overwritten its runner goes on replying when it is told to wait.
     if (!pages.has_room_for(*reply)) return journal_.record(device::Replied{ticket});
     // It joins the latest now as well, since its release cannot wait for a read.
@@ -194,9 +193,9 @@ void Inbox::keep_reply(uint64_t ticket, const RequestKey& key, uint64_t digest,
 }
 
 uint64_t Inbox::allowance(uint64_t replied) const {
-  int64_t spare =
-      tables_->pages_awaited_replies() ? tables_->awaited().spare_bytes() : waiting_clients_.spare_bytes();
-  if (const PagedClients* paged = tables_->paged_clients()) spare = std::min(spare, paged->spare_bytes());
+  const PagedClients* paged = tables_->paged_clients();
+  const int64_t spare = paged != nullptr ? std::min(tables_->awaited().spare_bytes(), paged->spare_bytes())
+                                         : waiting_clients_.spare_bytes();
   return std::max<int64_t>(static_cast<int64_t>(replied) + spare, 0);
 }
 

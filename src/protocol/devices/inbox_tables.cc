@@ -17,12 +17,6 @@ void InboxTables::reopen() {
     paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.level);
 }
 
-// An earlier holder may have known of the level before this one.
-bool InboxTables::pages_awaited_replies() const {
-  return paged_ &&
-         (sources_.level() >= kEighthLevel || journal_.state().tables.contains(Table::Name::awaited_replies));
-}
-
 bool InboxTables::move_clients_to_pages() {
   if (!PagedClients::would_fit(journal_.state())) return false;
   paged_.emplace(journal_, pages_, sources_.random, sources_.spared, sources_.level).move_in();

@@ -25,10 +25,9 @@ class InboxTables {
   PagedClients* paged_clients() { return paged_ ? &*paged_ : nullptr; }
   KeyTable& keys() { return *keys_; }
   AwaitedPages& awaited() { return *awaited_; }
-  bool pages_awaited_replies() const;
 
-  // The next checkpoint has the whole move, so a crash leaves the clients in one place or the other. No
-  // holder of 0.4.0 can run the VM afterwards. False if they do not fit, and stay.
+  // The next checkpoint has the whole move, so a crash leaves the clients in one place or the other.
+  // False if they do not fit, and stay.
   bool move_clients_to_pages();
 
   void keep_up();  // A bounded step of what is due. The cache then wants a supply, if more is.

@@ -182,8 +182,10 @@ TEST_P(AwaitedReplies, ACopyKeepsThemLikeAnyOthers) {
   EXPECT_EQ(copy.runs, 0);
 }
 
-TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
-  level = kSeventhLevel;
+// Only the journal has so little room.
+class AwaitedInJournal : public AwaitedReplies {};
+
+TEST_P(AwaitedInJournal, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   send_awaiting(1, {1}, "quiet");
@@ -207,8 +209,7 @@ TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) 
   EXPECT_TRUE(journal.state().awaited.find({"quiet", 1}));
 }
 
-TEST_P(AwaitedReplies, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
-  level = kSeventhLevel;
+TEST_P(AwaitedInJournal, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   for (const uint64_t number : all) send_awaiting(number, all);
@@ -425,7 +426,7 @@ TEST_P(ShortLivedNames, DoNotRetireOneThatHasHadAnotherOwner) {
 
 TEST_P(ShortLivedNames, GoOnWorkingWithACertificateEach) {
   run_jobs([](uint64_t index) { return "client:" + job(index); });
-  if (!GetParam()) return;  // Below the seventh level, Keel has no senders of its own.
+  if (!GetParam()) return;  // The releases that kept names in the journal had no senders of Keel's own.
   EXPECT_TRUE(ask("host:h1", "gateway:1-0", 1).starts_with("run"));
   EXPECT_TRUE(ask("vm:teller", "vm:1-0", 1).starts_with("run"));
 }
@@ -501,6 +502,7 @@ TEST_P(ShortLivedNames, AreNotRetiredWithARequestOpen) {
 
 INSTANTIATE_TEST_SUITE_P(, InboxTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(, AwaitedReplies, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, AwaitedInJournal, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(, ShortLivedNames, testing::Bool());
 
 }  // namespace

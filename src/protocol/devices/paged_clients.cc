@@ -405,7 +405,7 @@ void PagedClients::count(Name& name, ShareId id, uint64_t number, size_t size) {
   client.last_number = std::max(client.last_number, Floor(number));
   client.answered_last = number;
   // Keel's own senders await the replies that they need.
-  if (client.replies == 0 && !senders::is_keels(client.owner) && level_() >= kEighthLevel) {
+  if (client.replies == 0 && !senders::is_keels(client.owner)) {
     name.tally = Tally{};
     ++totals_.tallies;
   }

@@ -37,7 +37,7 @@ class InPages : public testing::Test, protected TestInbox {
 };
 
 TEST_F(InPages, TheMoveKeepsAllWhetherOrNotItsCheckpointSurvives) {
-  at_seventh_level = false;
+  moves_to_pages = false;
   for (int job = 0; job < 30'000; ++job) pay(kWest, fmt::format("job-{}", job), 1);
   pay(kEast, "steady", limits::kRememberedReplies + 100);
   const std::string tagged = outcome(submit({"vm", "keel", 5, "pay", kEast, {}, "first"}));

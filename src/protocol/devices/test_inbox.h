@@ -14,7 +14,7 @@ class TestInbox {
  public:
   using Slot = std::shared_ptr<std::optional<Result<std::string>>>;
 
-  explicit TestInbox(bool paged = true) : at_seventh_level(paged) { start(); }
+  explicit TestInbox(bool paged = true) : moves_to_pages(paged) { start(); }
 
   Slot send(uint64_t number, std::string body = "pay") {
     return send_as(kEast, "client", number, std::move(body));
@@ -69,8 +69,7 @@ class TestInbox {
 
   void commit() {
     InboxTables& tables = inbox->tables();
-    if (at_seventh_level && tables.paged_clients() == nullptr &&
-        journal.state().replies.clients().size() > 0) {
+    if (moves_to_pages && tables.paged_clients() == nullptr && journal.state().replies.clients().size() > 0) {
       EXPECT_TRUE(tables.move_clients_to_pages());
     }
     cut();
@@ -130,9 +129,9 @@ class TestInbox {
     while (!inbox->attempt(reads)) supply();
   }
 
-  bool at_seventh_level;
-  Version level = kNinthLevel;  // If it is the seventh or more.
-  bool disk_reads = true;       // For upkeep.
+  bool moves_to_pages;
+  Version level = kNinthLevel;
+  bool disk_reads = true;  // For upkeep.
   TestImage image;
   Journal journal = Journal::load({}).value();
   std::vector<std::function<void()>> held;
@@ -150,7 +149,7 @@ class TestInbox {
     inbox.emplace(
         journal, Generation{++generation},
         [this](std::function<void()> action) { held.push_back(std::move(action)); }, [this] { return clock; },
-        [this] { return checkpoints + 1; }, [this] { return at_seventh_level ? level : kSeventhLevel - 1; });
+        [this] { return checkpoints + 1; }, [this] { return level; });
     inbox->tables().keys().grow_to(image.sizes);
   }
 

@@ -136,7 +136,7 @@ void Lives::on_checked() {
   if (seal.awaits_lift()) {
     context_.trouble = fmt::format(
         "the cluster is at level {}, so all its hosts must be upgraded together: stop every older daemon, or "
-        "put this host's earlier release back",
+        "put this host's earlier release back. If the others run 0.6.0, `keel host raise-level` will do",
         seal.level);
     return;
   }

@@ -8,10 +8,8 @@
 #include "protocol/limits.h"
 #include "protocol/node/parts.h"
 #include "protocol/program/declarations.h"
-#include "protocol/program/image_variables.h"
 #include "protocol/releases/guest_sizes.h"
 #include "protocol/releases/runs.h"
-#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -23,24 +21,6 @@ constexpr int kGoalTries = 8;
 Result<> check_hosts(const std::vector<HostId>& hosts) {
   if (hosts.size() == kReplicas && std::set(hosts.begin(), hosts.end()).size() == kReplicas) return {};
   return fail(Errc::invalid, "a VM needs {} different hosts", kReplicas);
-}
-
-Result<> check_key_room(ImageSizes sizes, Version level) {
-  if (level >= kSeventhLevel || sizes.key_pages == 0) return {};
-  return fail(Errc::conflict, reason::kOlderHost,
-              "a VM can have room for keys only after `keel host raise-level`");
-}
-
-// A host of 0.4.0 that started the program again would start it in the top folder, and as root. And it makes
-// no calls.
-Result<> check_level(const Program& program, Version level) {
-  if (level < kSeventhLevel && !http_outlets_in(program.environment).empty())
-    return fail(Errc::conflict, reason::kOlderHost,
-                "a program can have an HTTP outlet only after `keel host raise-level`");
-  const bool is_root = variable_in(program.environment, kUserVariable).value_or(kRootsIds) == kRootsIds;
-  if (level >= kSeventhLevel || (is_root && !variable_in(program.environment, kWorkdirVariable))) return {};
-  return fail(Errc::conflict, reason::kOlderHost,
-              "a program can have a user or a working folder only after `keel host raise-level`");
 }
 
 Result<Goal> checked(const Goal& goal) {
@@ -232,10 +212,6 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   if (!valid_changes(vm.image.view(), vm.sizes, Author::guest)) {
     return done(fail(Errc::invalid, "the program does not fit the VM"));
   }
-  if (declared::kind(vm.program.environment) == declared::kJob && context.level() < kSeventhLevel)
-    return done(too_early_for_jobs());
-  if (const Result<> known = check_key_room(vm.sizes, level()); !known) return done(pass_on(known));
-  if (const Result<> known = check_level(vm.program, level()); !known) return done(pass_on(known));
   const std::string name = vm.name;
   context.directory.read(
       name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
@@ -283,7 +259,6 @@ void Node::trace(const Submission& submission, Callback<Fate> done) {
 }
 
 void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
-  if (const Result<> known = check_key_room(sizes, level()); !known) return done(pass_on(known));
   Primary* primary = if_leased(parts_->primary(seen.id));
   if (primary == nullptr) return done(not_yet());
   primary->pin_sizes([this, seen, sizes, done = std::move(done)](const Result<>& pinned) {
@@ -358,7 +333,7 @@ void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callba
   primary != nullptr ? primary->set_concurrency(concurrency, std::move(done)) : done(not_yet());
 }
 
-Version Node::level() const { return parts_->context.level(); }
+void Node::defer_moves_to_pages(Time until) { parts_->context.next_move_to_pages = until; }
 
 Result<uint64_t> Node::early_releases(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
@@ -389,7 +364,6 @@ void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> 
 }
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
-  if (const Result<> known = check_level(request.with.program, level()); !known) return done(known);
   Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
 }

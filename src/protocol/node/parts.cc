@@ -127,7 +127,7 @@ void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool na
       .buried = old.buried_after_it(),
       .revision = old.revision,
       .name_reused = name_reused};
-  NewVm loaded = vm;  // A host that has just started knows the level only now.
+  NewVm loaded = vm;
   loaded.record_program();
   creating_[record.id] = done;
   add_vm(record).create(record, {vm.import_after ? awaiting_import() : loaded.recorded, vm.disk},

@@ -112,13 +112,11 @@ Result<> Seal::admits(Versions versions) const {
 }
 
 std::string encode_seal(const Seal& seal) {
-  return stored_json::join({{"format", kFormat},
-                            {"state", seal.state},
-                            {"era", seal.era.value},
-                            {"cluster", to_hex(seal.cluster)},
-                            {"level", seal.level},
-                            {"least", seal.least}},
-                           stored_json::from_unknown(seal.unknown));
+  json out{{"format", kFormat},     {"state", seal.state},
+           {"era", seal.era.value}, {"cluster", to_hex(seal.cluster)},
+           {"level", seal.level},   {"least", seal.least}};
+  if (seal.kernels_unchecked) out["kernels_unchecked"] = true;
+  return stored_json::join(std::move(out), stored_json::from_unknown(seal.unknown));
 }
 
 Seal decode_seal(const Entry& entry) {
@@ -130,7 +128,8 @@ Seal decode_seal(const Entry& entry) {
               .era = {take(in, "era")},
               .cluster = cluster,
               .level = take_or(in, "level", kFirstLevel),
-              .least = take_or(in, "least", kFirstLevel)};
+              .least = take_or(in, "least", kFirstLevel),
+              .kernels_unchecked = take_or(in, "kernels_unchecked", false)};
     seal.unknown = stored_json::to_unknown(in);
     return seal;
   } catch (const std::exception&) {

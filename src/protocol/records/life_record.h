@@ -79,6 +79,9 @@ struct Seal {
   Version level = kFirstLevel;
   Version least =
       kFirstLevel;  // No older host may join. It is above `level` only while that is being raised.
+  // It was lifted from a level at which services could have the kernel of 0.2.0, and has not been raised
+  // since.
+  bool kernels_unchecked = false;
   std::string unknown;
 
   // Why a daemon with these versions can take no part in the cluster.

@@ -102,14 +102,11 @@ void Copier::pump() {
   ask_again();
 }
 
-// A replica of an older release has a shorter state image, and refuses to compare more.
+// A replica on a host of 0.6.0 has a shorter state image, and refuses to compare more.
 uint32_t Copier::pages_of(Space space) const {
   const ImageSizes& sizes = feed_.local.meta().sizes;
   if (space != Space::state || its_shelf_pages_ > ImageSizes::kFarPages) return sizes.pages(space);
-  if (its_shelf_pages_ > ImageSizes::kFarPagesOfEighthLevel)
-    return sizes.near_pages(space) + ImageSizes::kFarPagesOfEighthLevel;
-  return its_shelf_pages_ > ImageSizes::kShelfPages ? sizes.near_pages(space)
-                                                    : ImageSizes::kStatePages + ImageSizes::kShelfPages;
+  return sizes.near_pages(space) + ImageSizes::kFarPagesOfEighthLevel;
 }
 
 std::optional<PageRange> Copier::next_range() {

@@ -26,7 +26,7 @@ struct BackupStatus {
   BackupHead head;
   Duration lag{};  // For how long the store may have lacked a commit.
   std::string trouble;
-  std::optional<uint64_t> wish_met;  // As in BackupOrder. Nothing if the holder or the sender runs 0.5.0.
+  std::optional<uint64_t> wish_met;  // As in BackupOrder.
 };
 
 // One VM's part of a host's copy of the cluster's hostnames.
@@ -40,8 +40,7 @@ struct BackupOrder {
   Generation generation;
   HostId sender;
   BackupHead head;
-  uint64_t stale_base = 0;  // What the wish is to replace. A sender of 0.5.0 knows only this.
-  int64_t revision = 0;     // Of the VM's record, whose announcement a host may have missed.
+  int64_t revision = 0;  // Of the VM's record, whose announcement a host may have missed.
   // Operators' wishes for a new base have rising numbers. Only a base that began after a wish meets it.
   uint64_t wish = 0;
   uint64_t wish_met = 0;

@@ -113,7 +113,7 @@ struct HeartbeatAnswer {
 struct DataProbe {};
 struct DataEcho {};
 
-// Times the data path in both directions, from the sixth level on. The ballast fills a jumbo frame.
+// Times the data path in both directions. The ballast fills a jumbo frame.
 struct Sounding {
   Time sent_at;
   bool echo = false;
@@ -279,7 +279,7 @@ struct CopyDone {
   Route route;
   uint64_t pass = 0;
   uint64_t step = 0;
-  uint32_t shelf_pages = 0;  // That its state image has. A host before version 5 refuses to compare any.
+  uint32_t shelf_pages = 0;  // That its state image has.
 };
 
 // Mending a damaged replica in place. A page is named by its sum, so these belong to no generation.
@@ -342,7 +342,7 @@ struct Submitted {
   bool is_at_hand = false;  // The reply is the one that the Submit named, and is left out.
 };
 
-// In place of a repeated Submit, from the sixth level on.
+// In place of a repeated Submit.
 struct Remind {
   uint64_t call = 0;
   std::string name;

@@ -52,10 +52,10 @@ struct Submission {
   std::string serial;
   int64_t issued_ns = 0;
   std::optional<Awaits> awaits;
-  // It runs nothing, and asks for the client's Numbering. Only from the seventh level.
+  // It runs nothing, and asks for the client's Numbering.
   bool is_question = false;
-  bool id_is_the_hosts = false;            // The client gave no `vm_id`, and the first host has filled it in.
-  std::optional<Idempotency> idempotency;  // Only from the seventh level.
+  bool id_is_the_hosts = false;  // The client gave no `vm_id`, and the first host has filled it in.
+  std::optional<Idempotency> idempotency;
   // Not sent. What an earlier try with its key was answered, which need not cross a link again.
   Bytes reply_at_hand;
 

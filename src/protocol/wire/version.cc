@@ -2,6 +2,6 @@
 
 namespace keel {
 
-Versions own_versions() { return {.oldest = 6, .newest = 9}; }
+Versions own_versions() { return {.oldest = 8, .newest = 9}; }
 
 }  // namespace keel

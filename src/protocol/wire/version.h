@@ -12,9 +12,8 @@ inline constexpr Version kUnstatedVersion = 3;  // Of a host whose records name 
 inline constexpr Version kFirstLevel = 4;       // Of a cluster whose seal names none.
 // From here on a VM may keep its releases and restart in phases, and a store may take its third format.
 inline constexpr Version kLevelOfReleases = 5;
-// From here on hosts may use the formats of 0.5.0 that a host of 0.4.0 must not ignore.
+// Those of 0.5.0 and 0.6.0. No cluster runs below the eighth, so compare these only with what was stored.
 inline constexpr Version kSeventhLevel = 7;
-// From here on hosts may use the formats of 0.6.0 that a host of 0.5.0 must not ignore.
 inline constexpr Version kEighthLevel = 8;
 // From here on hosts may use the formats of 0.7.0 that a host of 0.6.0 must not ignore.
 inline constexpr Version kNinthLevel = 9;

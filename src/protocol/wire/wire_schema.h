@@ -189,8 +189,9 @@ KEEL_FIELDS(Missing, (1, call), (2, tries), (250, name));
 KEEL_FIELDS(Declined, (1, call));  // 150 and 151 gave the right count.
 KEEL_FIELDS(CallReport, (1, vm), (2, call), (3, sender), (4, sent_before), (5, attempt));
 KEEL_FIELDS(CallReportTaken, (1, vm), (2, call), (3, sender));
-KEEL_FIELDS(BackupOrder, (1, vm), (2, generation), (3, sender), (4, head), (5, stale_base), (6, revision),
-            (520, wish), (521, wish_met), (522, lag), (523, time_ms), (524, hostnames), (525, latest_ms));
+KEEL_FIELDS(BackupOrder, (1, vm), (2, generation), (3, sender), (4, head), (6, revision), (520, wish),
+            (521, wish_met), (522, lag), (523, time_ms), (524, hostnames),
+            (525, latest_ms));  // 5 was in use.
 KEEL_FIELDS(BackupOrders, (1, orders));
 KEEL_FIELDS(BackupReport, (1, vm), (2, sends), (3, knows_after), (4, head), (5, trouble), (520, passing),
             (521, wish_met), (522, head_name), (523, time_ms), (524, hostnames_edition));

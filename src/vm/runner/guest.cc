@@ -67,11 +67,8 @@ void Guest::resume() {
   show_vitals();
 }
 
-// A program with an older kernel was promised that they count. Below level 8, from which on pages may be
-// copied on write, the guest could move to a host whose CLOCK_BOOTTIME would go back by them.
-bool Guest::leaves_standstills_out() const {
-  return !has_old_kernel(state) && channel().control.allows_copy_on_write != 0;
-}
+// A program with an older kernel was promised that they count.
+bool Guest::leaves_standstills_out() const { return !has_old_kernel(state); }
 
 int64_t Guest::read_clock() {
   const Time now = host_now();

@@ -151,9 +151,9 @@ int64_t KernelHost::take_piece(uint64_t address, uint64_t size, bool amid_copy) 
   });
 }
 
-int64_t KernelHost::raise_format(uint64_t format, bool allowed) {
-  if (allowed) guest_.state.format = std::max(guest_.state.format, format);
-  return guest_.state.format >= format ? 0 : -ENOSYS;
+int64_t KernelHost::raise_format(uint64_t format) {
+  guest_.state.format = std::max(guest_.state.format, format);
+  return 0;
 }
 
 int64_t KernelHost::set_kind(PageRun run, uint32_t kind) {
@@ -259,14 +259,14 @@ bool KernelHost::serve_call() {
       if (result == 1 && system_calls_.put(b, record) != 0) result = -EFAULT;
       break;
     }
-    case KernelCall::takes_notes:  // That comes with the same level.
-      result = channel().control.allows_copy_on_write != 0 && !channel().control.setup.trial ? 1 : 0;
+    case KernelCall::takes_notes:
+      result = channel().control.setup.trial ? 0 : 1;
       break;
     case KernelCall::start_paging:
-      result = raise_format(kPagedImageFormat, channel().control.allows_paging != 0);
+      result = raise_format(kPagedImageFormat);
       break;
     case KernelCall::start_copying_on_write:
-      result = raise_format(kForkedImageFormat, channel().control.allows_copy_on_write != 0);
+      result = raise_format(kForkedImageFormat);
       break;
     case KernelCall::stood_still_since:
       result = guest_.stood_still_since(static_cast<int64_t>(a), b != 0);

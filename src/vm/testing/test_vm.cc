@@ -122,9 +122,7 @@ void TestVm::resume(Duration lease) {
                               nullptr,
                               terminate,
                               false,
-                              {},
-                              allows_paging,
-                              allows_copy_on_write});
+                              {}});
   machine->show_inherited(inherited);
   send_pace();
   machine->lease_until(std::chrono::steady_clock::now() + lease);

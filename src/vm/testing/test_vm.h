@@ -76,8 +76,6 @@ class TestVm {
   std::optional<Bytes> trial;
   // For the next `resume`.
   std::optional<uint64_t> terminate;
-  bool allows_paging = true;
-  bool allows_copy_on_write = true;
   std::vector<InheritedSwap> inherited;
   ReadPages read_of_other_vms;
 

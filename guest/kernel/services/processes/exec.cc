@@ -70,8 +70,8 @@ void make_stack(uint64_t end, bool executable) {
   current_memory().stack_end = vm::page_of(end);
   if (!current_memory().is_alone())
     return check(map_pages(end - size, size, protection, kFixed | MAP_ANONYMOUS));
-  check(has_paging() ? call_runner(vm::KernelCall::set_kind, end - size, size, protection)
-                     : forward(SYS_mprotect, end - size, size, protection));
+  start_paging();
+  check(call_runner(vm::KernelCall::set_kind, end - size, size, protection));
 }
 
 // The process has no memory. Throws Failure.

@@ -293,7 +293,8 @@ int64_t map_pages(uint64_t address, size_t size, int protection, int flags, Disk
   }
   const bool contested = fixed && is_contested(run_of(address, size));
   // A file with a stamp is open for writing nowhere, so it cannot change before ProcessMemory::stop_using.
-  const bool lazy = file != nullptr && volume().stamp(file->inode) && has_paging();
+  const bool lazy = file != nullptr && volume().stamp(file->inode);
+  if (lazy) start_paging();
   if (!contested && !lazy) return map_uncontested(address, size, protection, flags, file, offset);
 
   ProcessMemory::Sources source;

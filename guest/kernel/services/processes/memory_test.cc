@@ -14,15 +14,6 @@ TEST_P(ProcessMemory, ProcessesThatOnlyReadShareTheirPages) {
   EXPECT_EQ(run_in_vm("read-after-fork", 36, 64 * MiB).console, "done\n");
 }
 
-TEST_P(ProcessMemory, BesideOlderHostsAForkKeepsTheirFormat) {
-  prepare({.guest = "native", .arguments = {"read-after-fork", "4"}}, true);
-  vm->allows_copy_on_write = false;
-  vm->resume();
-  ASSERT_TRUE(ends());
-  EXPECT_EQ(vm->console, "done\n");
-  EXPECT_TRUE(vm->memory.read(0).starts_with("keelmem\3"));
-}
-
 TEST_P(ProcessMemory, ScatteredWritesDoNotFillThePageTable) {
   EXPECT_EQ(run_in_vm("scattered-after-fork", 280, GiB).console, "done\n");
 }

@@ -28,8 +28,6 @@ constexpr files::Block kZeros{};
 boost::intrusive::list<ProcessMemory, SizeNotKept> memories;
 // The guest can be ended in the middle of a change, and its end uses the program's memory.
 int changes_under_way = 0;
-// What keeps a process from writing a page that another holds too.
-uint32_t write_guard = kAbsent;
 
 template <class Steps>
 void change_memories(Steps steps) {
@@ -73,7 +71,7 @@ void unmap_unless_permanent(PageRun run) {
 
 }  // namespace
 
-bool has_paging() { return call_runner(KernelCall::start_paging) == 0; }
+void start_paging() { call_runner(KernelCall::start_paging); }
 
 PageRun first_stack_pages() {
   return {vm::kEndOfPages - vm::stack_pages(vm::page_of(keel_memory_size())), vm::kEndOfPages};
@@ -106,13 +104,11 @@ void ProcessMemory::keep_record() {
 }
 
 int64_t ProcessMemory::prepare_for_child() {
-  if (!has_paging()) return refuse("a new process, until `keel host raise-level` and a restart of the VM");
+  start_paging();
   if (memories.size() >= kMostMemories)
     return refuse("more than " + std::to_string(kMostMemories) + " processes", EAGAIN);
   if (call_runner(KernelCall::can_back, kLeastRoomForChild) == 0) return -ENOMEM;
-  // No page has the old guard while there is one memory.
-  if (memories.size() == 1 && call_runner(KernelCall::start_copying_on_write) == 0)
-    write_guard = vm::kCopyOnWrite;
+  if (memories.size() == 1) call_runner(KernelCall::start_copying_on_write);
   if (!std::exchange(keeps_heaps, true)) call_runner(KernelCall::start_processes, &heap);
   return 0;
 }
@@ -158,7 +154,7 @@ Region ProcessMemory::shown_at(uint32_t page) const {
     if (&other == this) continue;
     const Region region = other.region_at(page);
     shown.pages = shown.pages.within(region.pages);
-    if (is_held(region.kind)) return {shown.pages, shown.kind | write_guard};
+    if (is_held(region.kind)) return {shown.pages, shown.kind | vm::kCopyOnWrite};
   }
   return shown;
 }

@@ -18,8 +18,8 @@
 
 namespace keel::kernel {
 
-// Whether pages can be absent. Without that, mappings are filled at once, and there is only one process.
-bool has_paging();
+// Raises the memory to the format in which pages can be absent.
+void start_paging();
 // The stack that the loader made. Like the vDSO, it stays mapped although no memory has it.
 vm::PageRun first_stack_pages();
 
