@@ -30,6 +30,8 @@ class ByteQueue {
     bytes_.shrink_to_fit();
   }
 
+  size_t capacity() const { return bytes_.capacity(); }
+
   size_t pop(std::span<char> out) {
     const size_t count = view().copy(out.data(), out.size());
     drop(count);

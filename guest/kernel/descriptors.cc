@@ -33,6 +33,12 @@ size_t most_descriptors() { return limit_of(RLIMIT_NOFILE).rlim_cur; }
 
 int64_t sys_close(int number) {
   if (!find_file(number)) return -EBADF;
+  const FilePointer& file = table()[number].file;
+  if (const auto time = file.use_count() == 1 ? file->linger_at_close() : std::nullopt) {
+    wake_on(file->changed);
+    const int64_t deadline = deadline_after(*time);
+    if (now() < deadline && block(Restart::never, deadline) == kBlocked) return kBlocked;
+  }
   put(number, nullptr, 0);
   return 0;
 }

@@ -56,6 +56,9 @@ class File {
   virtual std::shared_ptr<File> reopen(int /*flags*/) const { throw Failure{ENXIO}; }
   // One of its descriptors was closed, which ends the process's record locks.
   virtual void descriptor_closed() {}
+  // `close` is about to close its last descriptor. If this gives a time, in nanoseconds, that call waits for
+  // so long at most, and asks again at each change.
+  virtual std::optional<int64_t> linger_at_close() { return std::nullopt; }
 
   bool can_read() const { return (flags & O_PATH) == 0 && (flags & O_ACCMODE) != O_WRONLY; }
   bool can_write() const { return (flags & O_PATH) == 0 && (flags & O_ACCMODE) != O_RDONLY; }

@@ -60,6 +60,7 @@ std::optional<std::string> Launch::variable(std::string_view name) const {
 void prepare_to_end(Ending ending) {
   abandon_all_robust_futexes();
   if (at_end != nullptr) at_end(ending);
+  if (ending != Ending::no_memory) drain_connections();
 }
 
 const Launch& launch() { return launched; }

@@ -31,10 +31,13 @@ struct AtStart {
   static std::vector<void (*)()>& all();
 };
 
-// An exit with code 0, one with another code, or a fatal signal.
-enum class Ending : uint8_t { success, failure, signal };
+// An exit with code 0, one with another code, a fatal signal, or a lack of memory. The last may come in the
+// middle of a system call.
+enum class Ending : uint8_t { success, failure, signal, no_memory };
 void prepare_to_end(Ending ending);
 inline void (*at_end)(Ending ending) = nullptr;  // Part of that, if it is set.
+inline void (*drain_connections)() = [] {};      // The last part. It may take many checkpoints.
+inline bool host_has_sent_kill = false;
 // As any process but the first ends, before its descriptors close. It must neither allocate nor wake a
 // thread.
 inline void (*at_end_of_child)(bool has_failed) = [](bool) {};

@@ -214,7 +214,7 @@ void end_process(int status) {
 
 void end_for_lack_of_memory() {
   note("the guest ran out of memory: its kernel has none for the pages of its processes");
-  end_guest(SIGKILL);
+  end_guest(SIGKILL, Ending::no_memory);
 }
 
 }  // namespace keel::kernel

@@ -375,7 +375,8 @@ int64_t on_runners_call(const vm::SystemCall& call) {
     abandon_all_robust_futexes();
     call_runner(vm::KernelCall::crash, &current_thread().turn, SIGKILL);
   }
-  if (call.number == SYS_exit_group) end_guest(SIGKILL);
+  if (call.number == SYS_exit_group) end_guest(SIGKILL, Ending::no_memory);
+  host_has_sent_kill |= call.arguments[1] == SIGKILL;
   send_signal({.si_signo = static_cast<int>(call.arguments[1]), .si_code = SI_USER}, first_process());
   return 0;
 }
@@ -400,9 +401,9 @@ bool send_signal(const siginfo_t& info, Process& process) {
   return send(info, process.pending, taker_of(process, info.si_signo));
 }
 
-void end_guest(int signal) {
+void end_guest(int signal, Ending ending) {
   static bool is_ending = false;  // What this does can itself run out of memory.
-  if (!std::exchange(is_ending, true)) prepare_to_end(Ending::signal);
+  if (!std::exchange(is_ending, true)) prepare_to_end(ending);
   call_runner(vm::KernelCall::crash, &current_thread().turn, signal);
   std::abort();
 }
@@ -415,7 +416,7 @@ void reset_signals_for_exec() {
 
 void raise_fault(Thread& thread) {
   const vm::Turn& turn = thread.turn;
-  if (turn.signal == SIGKILL) end_guest(SIGKILL);  // The runner has run out of memory.
+  if (turn.signal == SIGKILL) end_guest(SIGKILL, Ending::no_memory);  // The runner has none.
   if (ignored(turn.signal) || (thread.signals.blocked & set_of(turn.signal)) != 0) {
     return end_with(thread, turn.signal, true);
   }

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <vector>
 
+#include "kernel/process.h"
 #include "kernel/user.h"
 
 namespace keel::kernel {
@@ -38,7 +39,7 @@ siginfo_t signal_info(int signal, int code = SI_USER);
 bool send_signal(const siginfo_t& info, Thread& thread);
 bool send_signal(const siginfo_t& info, Process& process);
 // Ends the guest as a crash of the current thread.
-[[noreturn]] void end_guest(int signal);
+[[noreturn]] void end_guest(int signal, Ending ending = Ending::signal);
 void reset_signals_for_exec();
 // Makes the fault that stopped the thread its next signal.
 void raise_fault(Thread& thread);

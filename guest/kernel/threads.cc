@@ -32,9 +32,14 @@ void (*input_watcher)() = nullptr;
 WaitQueue event_arrived;  // For threads in keel_wait.
 uint8_t threads_want = vm::kNoInput;
 
-uint8_t wants_input() { return kernel_wants | threads_want; }
+uint8_t wants_events() { return kernel_wants | threads_want; }
+uint8_t wants_input() { return wants_events() | (packet_watcher != nullptr ? vm::kPackets : vm::kNoInput); }
 
 void on_input() {
+  if (packet_watcher != nullptr && call_runner(KernelCall::has_input, vm::kPackets) == 1) {
+    packet_watcher();
+    if (call_runner(KernelCall::has_input, wants_events()) == 0) return;
+  }
   threads_want = vm::kNoInput;
   event_arrived.wake();
   if (input_watcher != nullptr) input_watcher();
@@ -203,6 +208,7 @@ bool has_ready_thread() { return !ready.empty() || current->state == Thread::Sta
 void run_threads() {
   for (;;) {
     Timer::run_due(now());
+    if (ready.empty()) before_idling();
     if (!ready.empty()) {
       Thread& next = ready.front();
       ready.pop_front();

@@ -75,6 +75,10 @@ void watch_inputs(uint8_t kinds, void (*look)());
 inline void (*piece_watcher)() = [] {};
 bool has_ready_thread();
 
+// Set by a kernel that has a network. Both are called between system calls, and must not throw.
+inline void (*packet_watcher)() = nullptr;  // There may be packets.
+inline void (*before_idling)() = [] {};     // No thread is ready, though this may wake one.
+
 [[noreturn]] void run_threads();
 
 // It is called when all threads have blocked, and must neither allocate nor wake one.

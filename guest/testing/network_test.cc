@@ -14,12 +14,16 @@ constexpr uint32_t kOurs = 0x0a000001;
 constexpr uint32_t kTheirs = 0x0a000002;
 constexpr uint16_t kPort = 80;
 
+using Losses = std::vector<std::pair<size_t, size_t>>;  // Unacknowledged and unread bytes.
+
 class GuestNetwork : public testing::Test, Network::Device {
  protected:
   GuestNetwork() { network.resume(kOurs, now); }
 
-  void ended(const tcp::Ends&, const tcp::Loss& loss) override { endings.push_back(loss); }
-  bool has_room() const override { return ring_has_room; }
+  void ended(const tcp::Ends&) override {}
+  void lost(const tcp::Ends&, size_t unacknowledged, size_t unread) override {
+    losses.emplace_back(unacknowledged, unread);
+  }
   void send(const tcp::Packet& packet) override {
     ++packets_sent;
     if (!is_cut) peer.receive(packet.bytes(), now);
@@ -96,11 +100,10 @@ class GuestNetwork : public testing::Test, Network::Device {
 
   Time now{1h};
   bool is_cut = false;
-  bool ring_has_room = true;
   int packets_sent = 0;
   tcp::Recorders peers;
   tcp::Stack peer{{}, &peers};
-  std::vector<tcp::Loss> endings;
+  Losses losses;
   Network network{{}, *this};
   SocketPointer socket;
   int64_t result = 0;
@@ -145,6 +148,15 @@ TEST_F(GuestNetwork, NeitherAClosedPortNorLoopbackNorTheKernelsOwnListenerIsReac
   for (const uint32_t pretended : {INADDR_LOOPBACK, kOurs}) EXPECT_FALSE(dial_in(pretended)->opened());
   listener->on_connection = [](SocketPointer) { ADD_FAILURE(); };  // NOLINT(*-unnecessary-value-param)
   EXPECT_EQ(dial_in()->failure(), tcp::Failure::refused);
+}
+
+TEST_F(GuestNetwork, OnlyAnOperatorsTunnelReachesLoopbackAndSeemsToComeFromThere) {
+  const SocketPointer listener = listen(9, loopback(kPort));
+  EXPECT_EQ(dial_in(0xf2000001)->failure(), tcp::Failure::refused);
+  dial_in(0xf3000001);
+  socket = listener->accept();
+  ASSERT_TRUE(socket);
+  EXPECT_EQ(socket->remote->host, INADDR_LOOPBACK);
 }
 
 TEST_F(GuestNetwork, AFullBacklogDelaysAConnectionAndLosesNoneOfItsBytes) {
@@ -314,7 +326,7 @@ TEST_F(GuestNetwork, TheDeviceLearnsWhatWentWithAClosedSocket) {
   socket->write("never");
   socket.reset();
   pass(1h);
-  EXPECT_EQ(endings, (std::vector<tcp::Loss>{{.unacknowledged = 5}}));
+  EXPECT_EQ(losses, (Losses{{5, 0}}));
 }
 
 TEST_F(GuestNetwork, AResumeSendsWhatWasLostAndOnlyNewConnectionsGetANewAddress) {
@@ -330,14 +342,51 @@ TEST_F(GuestNetwork, AResumeSendsWhatWasLostAndOnlyNewConnectionsGetANewAddress)
   EXPECT_EQ(theirs()->status().ends.remote.address, kOurs + 9);
 }
 
-TEST_F(GuestNetwork, AFullRingOnlyDelaysPackets) {
+TEST_F(GuestNetwork, BytesThatOutlastTheirConnectionAreLostOnlyIfTheProgramNeverReadsThem) {
+  for (const bool reads : {true, false}) {
+    open();
+    theirs()->write("reply");
+    settle();
+    theirs()->abort();
+    settle();
+    if (reads) read_all();
+    socket.reset();
+    settle();
+    EXPECT_EQ(losses, (reads ? Losses{} : Losses{{0, 5}}));
+  }
+}
+
+TEST_F(GuestNetwork, ADrainDeliversWhatWasWrittenThoughSomeBytesAreUnread) {
   open();
-  ring_has_room = false;
-  socket->write("held");
-  pass(1h);
-  ring_has_room = true;
-  network.flush(now);
-  EXPECT_EQ(theirs().received, "held");
+  theirs()->write("unread");
+  settle();
+  is_cut = true;
+  socket->write("last");
+  network.begin_to_drain();
+  pass(1s);
+  EXPECT_FALSE(network.is_drained());
+  is_cut = false;
+  pass(5s);
+  EXPECT_TRUE(network.is_drained());
+  EXPECT_EQ(theirs().received, "last");
+  EXPECT_EQ(theirs()->failure(), tcp::Failure::reset);
+  EXPECT_EQ(losses, (Losses{{0, 6}}));
+}
+
+TEST_F(GuestNetwork, ALingeringCloseWaitsForThePeer) {
+  open();
+  set_option(SOL_SOCKET, SO_LINGER, linger{1, 9});
+  is_cut = true;
+  socket->write("last");
+  EXPECT_EQ(socket->linger_at_close(), Duration(9s).count());
+  pass(1s);
+  bool is_woken = false;
+  Watch watch;
+  watch.on_change = [&](uint32_t) { is_woken = true; };
+  socket->changed.add(watch);
+  is_cut = false;
+  pass(5s);
+  EXPECT_TRUE(is_woken && !socket->linger_at_close() && theirs()->peer_finished());
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ ControlBlock::ControlBlock(Commons& commons, BlockList<Stirred>& stirred, const 
       ends_(origin.ends),
       began_(now),
       quiet_since_(now),
-      path_mtu_(commons.settings.mtu),
+      path_mtu_(commons.settings.mtu_to(origin.ends.remote.address)),
       stamps_(origin.stamp_offset),
       receiver_(commons),
       sender_(commons, first_position(origin.initial_sequence) + 1) {}
@@ -96,7 +96,6 @@ void ControlBlock::abort() {
 // True if the connection is closed, for this or any other reason.
 bool ControlBlock::carry_out_abort() {
   if (hold_ == Hold::aborted) {
-    if (!failure_) loss_.unread += receiver_.unread();
     receiver_.note_read(receiver_.unread());
     if (state_ != State::time_wait) fail_with_reset(Failure::aborted);
   }
@@ -106,7 +105,7 @@ bool ControlBlock::carry_out_abort() {
 void ControlBlock::finish(std::optional<Failure> failure) {
   KEEL_ASSERT(state_ != State::closed);
   if (state_ != State::time_wait) failure_ = failure;
-  if (user_ == nullptr) loss_.unacknowledged = sender_.queued();
+  abandoned_bytes_ = sender_.queued();
   sender_.abandon();
   receiver_.discard_ahead();
   enter(State::closed);
@@ -218,7 +217,7 @@ Packet ControlBlock::syn_packet(Time now) {
     segment.acknowledgment = on_wire(receiver_.next());
   }
   segment.window = receiver_.first_window();
-  segment.mss = commons_.settings.mtu - kPlainHeaders;
+  segment.mss = commons_.settings.mtu_to(ends_.remote.address) - kPlainHeaders;
   if (peers_scale_) segment.window_scale = Receiver::scale_for(commons_.settings);
   segment.sack_permitted = sack_;
   return Packet(segment);
@@ -234,8 +233,9 @@ std::optional<Packet> ControlBlock::next_packet(Time now) {
                           .flags = kRst | kAck});
   }
   if (is_opening() && std::exchange(syn_to_send_, false)) return syn_packet(now);
-  if (path_mtu_ < commons_.settings.mtu && now - path_shrank_at_ >= kPathMtuLife) {
-    path_mtu_ = commons_.settings.mtu;
+  if (const size_t mtu = commons_.settings.mtu_to(ends_.remote.address);
+      path_mtu_ < mtu && now - path_shrank_at_ >= kPathMtuLife) {
+    path_mtu_ = mtu;
     sender_.set_mss(mss());
   }
 

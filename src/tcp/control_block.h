@@ -62,7 +62,7 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
 
   const Ends& ends() const { return ends_; }
   bool is_incoming_handshake() const { return incoming_ && state_ == State::syn_received; }
-  Loss loss() const { return loss_; }
+  size_t abandoned_bytes() const { return abandoned_bytes_; }
   bool has_user() const { return user_ != nullptr; }
   bool is_silent() const { return state_ == State::closed && !reset_to_send_; }  // For good.
   // Whether a new connection may have its ends, which needs TIME_WAIT. `successors_sequence` is then its
@@ -129,7 +129,7 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   State state_ = State::syn_sent;
   Hold hold_ = Hold::awaited;
   std::optional<Failure> failure_;
-  Loss loss_;
+  size_t abandoned_bytes_ = 0;
   bool incoming_ = false;
   bool opened_ = false;
   bool has_news_ = false;  // For the user.

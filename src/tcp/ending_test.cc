@@ -132,7 +132,7 @@ TEST_F(Ending, ACloseWithUnreadBytesIsAReset) {
   EXPECT_EQ(stack().totals().unread, 0);
 }
 
-TEST_F(Ending, TheListenerHearsOfLostBytesOnlyIfNoUserDoes) {
+TEST_F(Ending, TheListenerHearsOfEveryWrittenByteThatIsLost) {
   for (const bool closes : {false, true}) {
     write(5);
     if (closes) user()->close();
@@ -145,7 +145,7 @@ TEST_F(Ending, TheListenerHearsOfLostBytesOnlyIfNoUserDoes) {
   write(3);
   user()->close();
   out();
-  EXPECT_EQ(users.losses, (std::vector<Loss>{{5, 0}, {3, 7}}));
+  EXPECT_EQ(users.losses, (std::vector<size_t>{5, 5, 3}));
 }
 
 TEST_F(Ending, BytesThatComeAfterACloseGetAResetAndNoAck) {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "tcp/packet.h"
 
 namespace keel::tcp {
 
@@ -15,6 +16,8 @@ using Secret = std::array<uint64_t, 2>;
 struct Settings {
   Secret secret{};    // Must be random: it hides initial sequence numbers, timestamps and ports (RFC 6528).
   size_t mtu = 1500;  // From 576 to kLargestPacket.
+  std::optional<uint32_t>
+      unrouted_from;  // No wire leads to this address or a higher one, so any packet fits.
 
   // The most for one connection. Each begins with 256 KiB, and gets more as it moves more.
   size_t send_buffer = 4 * MiB;
@@ -35,6 +38,10 @@ struct Settings {
   int connect_tries = 7;
 
   std::pmr::memory_resource* memory = std::pmr::new_delete_resource();  // For all that the stack allocates.
+
+  size_t mtu_to(uint32_t peer) const {
+    return unrouted_from && peer >= *unrouted_from ? kLargestPacket : mtu;
+  }
 };
 
 }  // namespace keel::tcp

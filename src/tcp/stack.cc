@@ -269,7 +269,7 @@ class Stack::Engine {
     by_ends_.erase(block.ends());
     --commons_.totals.connections;
     if (listener_ == nullptr) return;
-    if (block.loss() != Loss{}) listener_->lost(block.loss());
+    if (block.abandoned_bytes() > 0) listener_->lost(block.ends(), block.abandoned_bytes());
     listener_->gone(block.ends());
   }
 
@@ -311,6 +311,12 @@ std::vector<Status> Stack::table() const { return engine_->table(); }
 
 void Stack::resume(Time now) {
   engine_->for_each([now](ControlBlock& block) { block.resume(now); });
+}
+
+void Stack::abort_unacknowledged() {
+  engine_->for_each([](ControlBlock& block) {
+    if (!block.all_acknowledged()) block.fail_with_reset(Failure::aborted);
+  });
 }
 
 void Stack::abort_all() {

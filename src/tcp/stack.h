@@ -17,12 +17,6 @@
 
 namespace keel::tcp {
 
-struct Loss {
-  uint32_t unacknowledged = 0;
-  uint32_t unread = 0;
-  bool operator==(const Loss&) const = default;
-};
-
 // The stack calls these from within its own functions. They may use any Connection, but not the Stack.
 class Listener {
  public:
@@ -40,8 +34,8 @@ class Listener {
   virtual User* accept(Connection& connection) = 0;
   // A connection, in either direction, has sent its last packet, and its ends are free. It must not throw.
   virtual void gone(const Ends&) {}
-  // Just before that, if bytes went with a connection whose user had given it up, and so learns nothing.
-  virtual void lost(const Loss&) {}
+  // Just before that, if written bytes went with it. It must not throw.
+  virtual void lost(const Ends&, size_t /*unacknowledged*/) {}
 
  protected:
   ~Listener() = default;
@@ -85,12 +79,13 @@ class Stack {
 
   const Totals& totals() const;
 
-  // Only these three take time in proportion to the number of connections.
+  // Only these four take time in proportion to the number of connections.
   // Packets may have been lost wholesale, as at a failover: sends all that is unacknowledged, with no
   // back-off.
   void resume(Time now);
   // Fails every connection as `aborted`, and resets its peer.
   void abort_all();
+  void abort_unacknowledged();  // The same for those that wait for an acknowledgement.
   // Every connection that is not closed, with or without a user.
   std::vector<Status> table() const;
 

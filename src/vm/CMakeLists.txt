@@ -33,7 +33,8 @@ keel_embed(keel_vm keel-vdso keel_vdso_image)
 
 keel_library(keel_vm_testing SOURCES testing/test_vm.cc DEPS keel_vm)
 target_compile_definitions(keel_vm_testing PUBLIC KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}")
-add_dependencies(keel_vm_testing guest_caller guest_compute guest_compute-pie guest_native guest_probe guest_settle)
+add_dependencies(keel_vm_testing guest_caller guest_compute guest_compute-pie guest_native guest_probe guest_settle
+                 guest_talker)
 
 keel_test(vm_test
   SOURCES address_space_test.cc devices_test.cc loader_test.cc native_test.cc pacing_test.cc resume_test.cc

@@ -28,11 +28,13 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
 static_assert(sizeof(OwedRecord::key) == limits::kKey &&
               sizeof(OwedRecord::outlet_name) > limits::kOutletName);
 
-inline constexpr uint64_t kChannelFormat = 9;
+inline constexpr uint64_t kChannelFormat = 10;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr const char* kCheckPatchesVariable = "KEEL_CHECK_PATCHES";  // See runner/patch_check.h.
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
+inline constexpr size_t kMaxEpochPackets = 4096;  // The daemon's core thread reads each.
+inline constexpr size_t kMostPorts = 64;
 // An epoch has at most this many new pages and blocks, whatever the pace, and as many hot pages again. A
 // timer that is late in a burst can add more, but nothing like kMaxEpochBytes.
 inline constexpr size_t kMaxEpochPages = 16 * MiB / kPageSize;
@@ -52,6 +54,7 @@ enum Wake : uint32_t {
   kWakeRoom = 8,
   kWakeFinish = 16,  // Or for a list of what is owed, for pieces of files, or for a lapse.
   kWakeBySignal = 32,
+  kWakePackets = 64,
 };
 
 struct Setup {
@@ -84,11 +87,13 @@ struct Control {
   std::array<std::atomic<uint64_t>, limits::kOutlets> next_swap, oldest_open_swap;
   std::atomic<uint32_t> report_up;
   std::atomic<uint64_t>
-      terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
-  std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.
-  std::atomic<int64_t> clock_ns, clock_wall_ns;        // MachineStart::clock. Before the first lease.
-  std::atomic<int64_t> alive_from_ns, alive_until_ns;  // MachineStart::alive, likewise.
-  std::atomic<uint32_t> lists_wanted;                  // Rises with each Machine::list_owed.
+      terminate;  // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
+  std::atomic<uint32_t> needs_sockets;                  // MachineStart::needs_sockets, likewise.
+  std::array<std::atomic<uint16_t>, kMostPorts> ports;  // MachineStart::ports, likewise, and then zeros.
+  std::atomic<uint32_t> kill;                           // MachineStart::kill. Before the first lease.
+  std::atomic<int64_t> clock_ns, clock_wall_ns;         // MachineStart::clock. Before the first lease.
+  std::atomic<int64_t> alive_from_ns, alive_until_ns;   // MachineStart::alive, likewise.
+  std::atomic<uint32_t> lists_wanted;                   // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;
   std::atomic<int64_t> lapsed_ns;  // The end of the last lease that ran out before it was renewed.
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes, output_epochs,
@@ -100,10 +105,11 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next four are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next five are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
   std::atomic<uint32_t> sees_to_end;
+  std::atomic<uint32_t> lacks_tcp;
   OwingWords<std::atomic<uint64_t>> owing;
   // How long the guest has slept of its own will. During such a sleep, less the host's time.
   std::atomic<int64_t> slept_ns;
@@ -113,6 +119,7 @@ struct Control {
   RingPositions inputs;
   RingPositions outputs;
   RingPositions pieces;
+  RingPositions packets;
 };
 
 inline constexpr size_t kMostInherited = kMostOwedListed + 1;
@@ -132,13 +139,16 @@ struct Channel {
   std::array<char, 4 * MiB> outputs;
   Inherited inherited;
   alignas(kPageSize) std::array<char, 512 * KiB> pieces;  // Machine::deliver_files.
+  // Machine::deliver_packets. It holds a connection's widest window. Each frame is one record of a batch.
+  alignas(kPageSize) std::array<char, 6 * MiB> packets;
 };
 
 // The bodies of frames. An input is the start of a keel_event, with its data and the zero after it,
 // and then a request's owner. `passed` is a Passing, and `abandoned` a ticket.
 // A list of what is owed is an `owed` OwedRecord for each, the newest first, and then an `unlisted` Unlisted.
 // Any `owed` frames after that are of outcomes that have been consumed.
-// Changes are whole patches, and console is text. A cut makes an epoch of all frames since the last one.
+// Changes are whole patches, console is text, and a packet is one record of a batch. A cut makes an epoch of
+// all frames since the last one.
 inline constexpr size_t kEventHeaderSize = offsetof(keel_event, data);
 
 struct SwapFrame {  // Then the key, the expected value and the new value.

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "protocol/network/batch.h"
 #include "vm/call_frames.h"
 #include "vm/channel.h"
 
@@ -52,6 +53,8 @@ Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
       return take_call(body);
     case FrameKind::reply:
       return take_reply(body);
+    case FrameKind::packet:
+      return take_packet(body);
     case FrameKind::console:
       if (epoch_.console.size() + body.size() > limits::kConsole) return bad("too much console text");
       epoch_.console += body;
@@ -132,6 +135,15 @@ Result<> EpochReader::take_reply(std::string_view body) {
   return {};
 }
 
+Result<> EpochReader::take_packet(std::string_view body) {
+  if (body.size() > network::kLargestRecord || packets_.size() + body.size() > kMaxEpochBytes ||
+      ++packet_count_ > kMaxEpochPackets) {
+    return bad("an invalid packet");
+  }
+  network::add_record(packets_, body);
+  return {};
+}
+
 Result<> EpochReader::take_passing(std::string_view body) {
   constexpr size_t kMostInputs = 2 * (limits::kOpenSwaps + limits::kOpenRequests);
   const auto passing = take_header<Passing>(body);
@@ -173,6 +185,7 @@ Result<> EpochReader::take_cut(std::string_view body, std::vector<Epoch>& epochs
   const auto cut = take_header<CutFrame>(body);
   if (!cut) return bad("an invalid cut");
   epoch_.changes = Bytes(std::exchange(changes_, {}));
+  if (std::exchange(packet_count_, 0) > 0) epoch_.packets = Bytes(std::exchange(packets_, {}));
   reply_bytes_ = 0;
   epoch_.inputs_taken = cut->inputs_taken;
   if (cut->exited != 0) epoch_.exit = GuestExit{cut->exit_code, cut->exit_signal};

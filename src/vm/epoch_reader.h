@@ -27,6 +27,7 @@ class EpochReader {
   Result<> take_swap(std::string_view body);
   Result<> take_call(std::string_view body);
   Result<> take_reply(std::string_view body);
+  Result<> take_packet(std::string_view body);
   Result<> take_passing(std::string_view body);
   Result<> take_owed(std::string_view body);
   Result<> take_unlisted(std::string_view body);
@@ -35,6 +36,8 @@ class EpochReader {
   RingReader ring_;
   ImageSizes sizes_;
   std::string changes_;
+  std::string packets_;
+  size_t packet_count_ = 0;
   size_t reply_bytes_ = 0;             // In `epoch_`.
   std::vector<OwedSwap> owed_;         // The newest first.
   std::optional<OwedList> owed_list_;  // Once that is whole.

@@ -105,15 +105,29 @@ enum class KernelCall : uint32_t {
   // from running since, as the one clock or the other has counted them.
   stood_still_since = 0x210,
 
-  // A runner older than wire version 9 gives -ENOSYS for this.
+  // A runner older than wire version 9 gives -ENOSYS for these.
   // (). The program is ending, and no last reply will make a request that has paid seem finished (ExitCall).
   vouches_for_last_replies = 0x1c2,
+  // (address, size). Takes the next packet or note (protocol/network/guest_notes.h), and returns how much of
+  // it fitted, or 0 if there is none.
+  take_packet = 0x220,
+  // (Span*, count). Sends one packet or note, of these bytes together. It may be lost, as on a wire, but only
+  // after the checkpoint has it. Returns 0.
+  send_packet,
+  // (port). The program has begun to listen there for TCP.
+  listens,
 };
 
 inline constexpr int64_t kHasPieces = 2;
 // The monotonic clock has left some time out, which other clocks count. Only a kernel of version 4 on gets
 // this.
 inline constexpr int64_t kStoodStill = 3;
+
+struct Span {
+  uint64_t address = 0;
+  uint64_t size = 0;
+};
+inline constexpr size_t kMostSpans = 16;
 
 struct Heap {
   uint64_t start = 0;
@@ -143,7 +157,15 @@ inline constexpr uint64_t kFirstToTakePieces = 3;
 inline constexpr uint64_t kFirstToEndAnywhere = 4;
 
 // Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.
-enum InputKind : uint8_t { kNoInput = 0, kAnyEvent = 1, kOutcomes = 2, kRequests = 4, kAbandonments = 8 };
+enum InputKind : uint8_t {
+  kNoInput = 0,
+  kAnyEvent = 1,
+  kOutcomes = 2,
+  kRequests = 4,
+  kAbandonments = 8,
+  kPackets = 16,  // They are no events, and have a ring of their own.
+};
+constexpr bool wants_events(uint32_t kinds) { return (kinds & ~uint32_t{kPackets}) != 0; }
 
 // Pages that each checkpoint also writes to blocks of the disk, if they have changed.
 struct Mirror {

@@ -250,6 +250,7 @@ struct GuestState {
   uint64_t has_untold_standstill = 0;     // Since the kernel last heard of one.
   int64_t next_cut_by = 0;                // On the guest's clock, unless it stands still.
   ExitCall exit_call = ExitCall::none;
+  uint64_t kernel_has_tcp = 0;
 };
 
 // The first page of the image.

@@ -77,6 +77,8 @@ class RunnerMachine final : public Machine {
     if (!link_) return;
     link_->number_swaps(start_.outlets);
     link_->report_up(start_.report_up);
+    link_->need_sockets(start_.needs_sockets);
+    link_->await_ports(start_.ports);
     link_->set_clock(start_.clock, start_.alive);
     if (start_.terminate) link_->terminate(*start_.terminate);
     if (start_.kill) link_->kill_program();
@@ -141,6 +143,13 @@ class RunnerMachine final : public Machine {
 
   void deliver_files(const std::vector<Bytes>& pieces) override {
     if (link_) link_->deliver_pieces(pieces);
+  }
+
+  void deliver_packets(const Bytes& batch) override {
+    if (!link_) return;
+    fresh_input_ = true;
+    link_->process().set_slice(kShortSlice);
+    link_->deliver_packets(batch.view());
   }
 
   void finish() override {

@@ -27,7 +27,8 @@ enum class FrameKind : uint32_t {
   switching,
   owed,
   unlisted,
-  call
+  call,
+  packet
 };
 
 struct Frame {

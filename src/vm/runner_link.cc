@@ -10,6 +10,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "protocol/network/batch.h"
 #include "vm/call_frames.h"
 
 namespace keel::vm {
@@ -126,6 +127,7 @@ std::optional<Vitals> RunnerLink::vitals() const {
   return Vitals{.free_bytes = uint64_t{control_.free_pages} * kPageSize,
                 .old_kernel = control_.old_kernel != 0,
                 .sees_to_end = control_.sees_to_end != 0,
+                .lacks_tcp = control_.lacks_tcp != 0,
                 .owing = control_.owing.owing()};
 }
 
@@ -186,6 +188,17 @@ bool RunnerLink::deliver_pieces(std::span<const Bytes> more) {
   if (held_pieces_.size() == before) return false;
   notify(kWakeFinish);
   return true;
+}
+
+void RunnerLink::deliver_packets(std::string_view batch) {
+  // Only a small batch goes back to the ring's start, since that leaves little room at first.
+  if (batch.size() < RingWriter::kRewindAt / 8) packets_.rewind();
+  while (const auto record = network::take_record(batch)) {
+    const std::span<char> room = packets_.room(record->size());
+    if (!room.empty() && !record->empty())
+      packets_.commit(FrameKind::packet, record->copy(room.data(), record->size()));
+  }
+  notify(kWakePackets);
 }
 
 void RunnerLink::number_swaps(const std::vector<SwapNumbers>& outlets) {

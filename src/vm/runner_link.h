@@ -30,6 +30,11 @@ class RunnerLink {
   bool deliver_held();
   // Adds pieces of files. It moves those that now fit into their ring, and says whether any went.
   bool deliver_pieces(std::span<const Bytes> more = {});
+  void deliver_packets(std::string_view batch);
+  void need_sockets(bool needs) { control_.needs_sockets = needs ? 1 : 0; }
+  void await_ports(const std::vector<uint16_t>& ports) {
+    for (size_t place = 0; place < ports.size(); ++place) control_.ports.at(place) = ports[place];
+  }
   void number_swaps(const std::vector<SwapNumbers>& outlets);
   void report_up(bool wanted) { control_.report_up = wanted ? 1 : 0; }
   void allow_large_replies() { control_.large_replies = 1; }
@@ -70,6 +75,7 @@ class RunnerLink {
   Process process_;
   RingWriter inputs_;
   RingWriter pieces_{control_.pieces, channel_.pieces};
+  RingWriter packets_{control_.packets, channel_.packets};
   EpochReader outputs_;
   std::deque<GuestInput> held_;  // Bounded by the protocol's limits on untaken inputs.
   std::deque<uint64_t> held_abandoned_;

@@ -2,10 +2,14 @@
 
 #include <sys/ioctl.h>
 
+#include "kernel/calls.h"
+#include "kernel/sockets/network/outside.h"
+
 namespace keel::kernel {
 namespace {
 
 constexpr size_t kCapacity = 256 * KiB;
+constexpr uint16_t kDnsPort = 53;
 
 void wake_all(std::vector<std::weak_ptr<Socket>>& sockets) {
   for (const auto& weak : std::exchange(sockets, {})) {
@@ -71,7 +75,17 @@ int64_t DatagramSocket::write(std::string_view bytes) {
   if (error_ != 0) return -take_error();
   if (write_shut_) return -EPIPE;
   if (const int64_t error = udp && local.port == 0 ? bind(local) : 0) return error;
-  DatagramSocket* to = receiver(given);
+  const Address& target = given ? *given : *remote;
+  const bool leaves = udp && outside::has(target);
+  DatagramSocket* to = leaves ? nullptr : receiver(given);
+  // The holder answers for whichever name server the program's files name, or for the default of loopback.
+  if (udp && to == nullptr && target.port == kDnsPort && target.ipv4 && outside::is_reachable()) {
+    name_server_ = target;
+    name_server_->any = false;
+    outside::ask_for_name(local.port, bytes);
+    return std::ssize(bytes);
+  }
+  if (leaves) return refuse("UDP to another machine", ENETUNREACH);
   if (udp && to != nullptr && to->connected()) {
     const bool is_its_peer = to->remote->port == local.port && to->remote->host == local.host;
     if (!is_its_peer || to->local.host != (given ? given->host : remote->host)) to = nullptr;
@@ -92,13 +106,19 @@ int64_t DatagramSocket::write(std::string_view bytes) {
     from.family = to->local.family;
     from.any = false;
     from.ipv4 = given ? given->ipv4 : remote->ipv4;
-    to->queue_.push_back(
-        {std::move(from), std::string(bytes), sending != nullptr ? *sending : PassedFiles()});
-    to->queued_bytes_ += bytes.size();
+    to->enqueue({std::move(from), std::string(bytes), sending != nullptr ? *sending : PassedFiles()});
     if (!udp && to->is_full()) to->wake_when_emptier(*this);
-    to->changed.wake(POLLIN);
   }
   return std::ssize(bytes);
+}
+
+void DatagramSocket::enqueue(Datagram datagram) {
+  queued_bytes_ += queue_.emplace_back(std::move(datagram)).bytes.size();
+  changed.wake(POLLIN);
+}
+
+void DatagramSocket::take_dns_response(std::string_view message) {
+  if (name_server_ && !is_full()) enqueue({*name_server_, std::string(message), {}});
 }
 
 void DatagramSocket::wake_when_emptier(Socket& sender) {

@@ -67,6 +67,12 @@ Socket* Socket::find(const Address& address) const {
   return found;
 }
 
+Socket* find_datagram_socket(uint16_t port) {
+  const std::string name = port_name(port, true, true);
+  const auto next = bound.lower_bound(name);
+  return next != bound.end() && next->first.starts_with(name) ? next->second : nullptr;
+}
+
 std::optional<Address> find_listener(uint16_t port) {
   for (const Address& usual : {loopback(port), Address{.family = AF_INET6, .port = port, .any = false}}) {
     if (const Socket* found = reached_at(usual, false); found != nullptr && found->listening()) return usual;
@@ -111,10 +117,29 @@ void Socket::descriptor_closed() {
 bool Socket::aborts_at_close() const {
   // Programs see a plain end, as on Linux. The inbox would take that for the end of a response.
   if ((writer_failed_ || closer_failed_) && peer_->on_accept != nullptr) return true;
+  const linger option = lingering();
+  return option.l_onoff != 0 && option.l_linger == 0;
+}
+
+linger Socket::lingering() const {
   const auto option = options.find({SOL_SOCKET, SO_LINGER});
-  linger lingering{};
-  if (option != options.end()) option->second.copy(reinterpret_cast<char*>(&lingering), sizeof lingering);
-  return lingering.l_onoff != 0 && lingering.l_linger == 0;
+  linger value{};
+  if (option != options.end()) option->second.copy(reinterpret_cast<char*>(&value), sizeof value);
+  return value;
+}
+
+std::optional<int64_t> Socket::linger_at_close() {
+  const linger option = lingering();
+  if (option.l_onoff == 0 || option.l_linger == 0 || finished_ || awaits_handshake) return std::nullopt;
+  if (!received_.empty() || peer_ == nullptr || peer_->server == nullptr ||
+      peer_->server->has_passed_on_all())
+    return std::nullopt;
+  send_end();
+  return option.l_linger * kSecond;
+}
+
+void Socket::note_new_option() {
+  if (peer_ != nullptr && peer_->server != nullptr) peer_->changed.wake(0);
 }
 
 void Socket::stop_listening() {
@@ -155,6 +180,12 @@ void Socket::reset_connection() {
 void Socket::fail_connect(int error) {
   receive_reset();
   error_ = error;
+}
+
+void Socket::forget_failed_handshake() {
+  if (peer_ != nullptr) std::exchange(peer_, nullptr)->peer_ = nullptr;
+  remote.reset();
+  awaits_handshake = finished_ = read_shut_ = write_shut_ = sent_end_ = false;
 }
 
 WaitQueue& Socket::listeners_changed() {

@@ -1,5 +1,5 @@
-// Sockets within the VM. A connection is two queues of bytes, with no TCP under it, and every IP
-// address of the VM is a loopback one. It ends as Linux's would: the end of data and resets arrive at once.
+// Sockets within the VM. A connection is two queues of bytes, with no TCP under it. It ends as Linux's would:
+// the end of data and resets arrive at once. network/ joins such a pair to a connection that leaves the VM.
 #pragma once
 
 #include <netinet/in.h>
@@ -18,7 +18,7 @@ struct Address {
   uint16_t port = 0;
   bool any = true;                  // The wildcard, not the loopback address.
   bool ipv4 = false;                // Also for an IPv4 address in the form of IPv6.
-  uint32_t host = INADDR_LOOPBACK;  // Which of IPv4's loopback addresses. Any other address has the default.
+  uint32_t host = INADDR_LOOPBACK;  // An IPv4 address. The wildcard, and those of IPv6, have the default.
   std::string path;                 // For AF_UNIX.
 };
 
@@ -42,6 +42,7 @@ class SocketServer {
   virtual int64_t take(std::string_view bytes) = 0;
   virtual bool has_room() const = 0;         // When this becomes true, call `wake_writer`.
   virtual void note_read(size_t count) = 0;  // The program has read so many more bytes. It must not throw.
+  virtual bool has_passed_on_all() { return true; }  // When this becomes true, call `wake_writer`.
 
  protected:
   ~SocketServer() = default;
@@ -74,7 +75,9 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   struct stat status() const override;
   int64_t ioctl(uint32_t request, uint64_t argument) override;
   void descriptor_closed() override;
+  std::optional<int64_t> linger_at_close() override;
 
+  bool aborts_at_close() const;
   bool listening() const { return backlog_ > 0; }
   bool connected() const { return remote.has_value(); }
   int take_error() { return std::exchange(error_, 0); }
@@ -82,6 +85,10 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   int64_t probe();
   // For a connect that does not block, which learns of its failure later.
   void fail_connect(int error);
+  void forget_failed_handshake();  // So that it can connect again.
+  // As a reset from the peer's machine does, it leaves the bytes that have come to be read.
+  void receive_reset();
+  void note_new_option();
 
   // TCP has finished: both ends have sent their last, or one has reset the connection.
   bool finished() const { return finished_; }
@@ -100,6 +107,10 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // their buffer and the `charge` until it closes, or has no more than kFewBytes left to read.
   void send_whole(ByteQueue bytes, std::shared_ptr<void> charge);
   static constexpr size_t kFewBytes = 1024;
+  // Once the other end has read all, gives back the memory that a burst has left it with.
+  void shrink_peers_queue() {
+    if (peer_has_read_all() && peer_->received_.capacity() > 4 * kFewBytes) peer_->received_.shrink();
+  }
   void wake_writer() {
     if (peer_ != nullptr) peer_->changed.wake(POLLOUT);
   }
@@ -119,7 +130,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   void (*on_connection)(SocketPointer) = nullptr;
   SocketServer* server = nullptr;
   bool said_in_progress = false;
-  bool peeking = false;  // Reads leave the bytes where they are.
+  bool awaits_handshake = false;  // With another machine. It stays set if that fails.
+  bool peeking = false;           // Reads leave the bytes where they are.
   // For the current call alone. A write empties the first, and a read fills the second.
   PassedFiles* sending = nullptr;
   PassedFiles* receiving = nullptr;
@@ -141,10 +153,9 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   };
 
   bool is_tcp() const { return local.family != AF_UNIX && !carries_messages(); }
-  bool aborts_at_close() const;
+  linger lingering() const;
   void stop_listening();
   void send_end();
-  void receive_reset();
   void reset_connection();
   int64_t take(std::span<char> out, size_t skipped);
   size_t room() const;
@@ -172,6 +183,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool writer_failed_ = false;           // That process was cut short while it had this open.
   bool closer_failed_ = false;           // So was the last to close it.
 };
+
+Socket* find_datagram_socket(uint16_t port);  // For IPv4, at any address.
 
 // An address at which TCP listens on the port. It prefers 127.0.0.1, and then ::1.
 std::optional<Address> find_listener(uint16_t port);

@@ -4,6 +4,7 @@
 
 #include "kernel/calls.h"
 #include "kernel/sockets/datagrams.h"
+#include "kernel/sockets/network/outside.h"
 #include "kernel/sockets/passed_files.h"
 #include "kernel/threads.h"
 
@@ -21,8 +22,9 @@ std::string bytes_of(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
-// An address that is not the VM's own is refused with `foreign`.
-Address read_address(const Socket& socket, uint64_t pointer, size_t size, int foreign) {
+enum class Side : uint8_t { local, remote };
+
+Address read_address(const Socket& socket, uint64_t pointer, size_t size, Side side) {
   if (size < sizeof(sa_family_t) || size > sizeof(sockaddr_storage)) throw Failure{EINVAL};
   Address address{.family = User<sa_family_t>{pointer}.read()};
   if (address.family != socket.local.family) throw Failure{EAFNOSUPPORT};
@@ -43,15 +45,13 @@ Address read_address(const Socket& socket, uint64_t pointer, size_t size, int fo
   address.ipv4 = address.family == AF_INET || IN6_IS_ADDR_V4MAPPED(&six);
   address.any = address.ipv4 ? four.s_addr == INADDR_ANY : IN6_IS_ADDR_UNSPECIFIED(&six);
   if (address.ipv4 && !address.any) address.host = ntohl(four.s_addr);
-  if (address.any ||
-      (address.ipv4 ? address.host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET : IN6_IS_ADDR_LOOPBACK(&six))) {
-    return address;
-  }
+  if (address.any || (address.ipv4 ? !outside::has(address) : IN6_IS_ADDR_LOOPBACK(&six))) return address;
+  if (address.ipv4 && side == Side::remote && outside::is_reachable()) return address;
   std::array<char, INET6_ADDRSTRLEN> text{};
   address.ipv4 ? inet_ntop(AF_INET, &four, text.data(), text.size())
                : inet_ntop(AF_INET6, &six, text.data(), text.size());
   refuse("the address " + std::string(text.data()) + ", port " + std::to_string(address.port));
-  throw Failure{foreign};
+  throw Failure{side == Side::local ? EADDRNOTAVAIL : ENETUNREACH};
 }
 
 std::string encoded(const Address& address) {
@@ -105,15 +105,42 @@ int64_t sys_socketpair(int family, int type, int, User<std::array<int, 2>> out) 
 
 int64_t sys_bind(int descriptor, uint64_t address, socklen_t size) {
   Socket& socket = socket_at(descriptor);
-  return socket.bind(read_address(socket, address, size, EADDRNOTAVAIL));
+  return socket.bind(read_address(socket, address, size, Side::local));
 }
 
-int64_t sys_listen(int descriptor, int backlog) { return socket_at(descriptor).listen(backlog); }
+int64_t sys_listen(int descriptor, int backlog) {
+  Socket& socket = socket_at(descriptor);
+  const int64_t result = socket.listen(backlog);
+  if (result == 0 && socket.local.port != 0) call_runner(vm::KernelCall::listens, socket.local.port);
+  return result;
+}
 
-// A connection is made at once or not at all.
+// To another machine. The socket is joined at once, and becomes writable or fails when the handshake ends.
+int64_t dial(Socket& socket, const Address& wanted) {
+  const bool waits = (socket.flags & O_NONBLOCK) == 0;
+  if (socket.listening() || (socket.connected() && !socket.said_in_progress)) return -EISCONN;
+  if (!socket.connected()) {
+    if (const int64_t error = outside::connect(socket, wanted)) return error;
+    socket.said_in_progress = true;
+    if (!waits) return -EINPROGRESS;
+  }
+  if (socket.awaits_handshake && !socket.finished()) {
+    const int64_t result = waits ? wait_for(socket, true, {}) : -EALREADY;
+    return result == -EAGAIN ? -EINPROGRESS : result;
+  }
+  socket.said_in_progress = false;
+  if (!socket.awaits_handshake) return 0;
+  socket.forget_failed_handshake();
+  const int error = socket.take_error();
+  return error != 0 ? -error : -ECONNABORTED;
+}
+
+// Within the VM, a connection is made at once or not at all.
 int64_t sys_connect(int descriptor, uint64_t address, socklen_t size) {
   Socket& socket = socket_at(descriptor);
-  const Address wanted = read_address(socket, address, size, ENETUNREACH);
+  const Address wanted = read_address(socket, address, size, Side::remote);
+  if (socket.awaits_handshake || (protocol_of(socket) == IPPROTO_TCP && outside::has(wanted)))
+    return dial(socket, wanted);
   const bool waits = (socket.flags & O_NONBLOCK) == 0;
   if (std::exchange(socket.said_in_progress, false) && socket.connected()) return 0;
   const bool begins = !socket.finished();
@@ -157,14 +184,16 @@ int64_t sys_getsockname(int descriptor, uint64_t address, User<socklen_t> size) 
 
 int64_t sys_getpeername(int descriptor, uint64_t address, User<socklen_t> size) {
   const Socket& socket = socket_at(descriptor);
-  return socket.connected() && !socket.finished() ? write_address(*socket.remote, address, size) : -ENOTCONN;
+  const bool is_open = socket.connected() && !socket.finished() && !socket.awaits_handshake;
+  return is_open ? write_address(*socket.remote, address, size) : -ENOTCONN;
 }
 
-// Apart from timeouts and IPV6_V6ONLY, options tune a network that is not there, and are only remembered.
+// Most options are only remembered. network/link.cc has those that a connection to another machine obeys.
 int64_t sys_setsockopt(int descriptor, int level, int name, uint64_t value, socklen_t size) {
   Socket& socket = socket_at(descriptor);
   if (size < sizeof(int) || size > kPageSize) return -EINVAL;
   socket.options[{level, name}] = readable(value, size);
+  socket.note_new_option();
   return 0;
 }
 
@@ -198,7 +227,7 @@ int64_t send(int descriptor, std::span<const iovec> buffers, int flags, uint64_t
   if (auto* socket = dynamic_cast<DatagramSocket*>(&socket_at(descriptor));
       socket != nullptr && to != 0 && to_size != 0) {
     for (const iovec& buffer : buffers) readable(as_word(buffer.iov_base), buffer.iov_len);
-    socket->destination = read_address(*socket, to, to_size, ENETUNREACH);
+    socket->destination = read_address(*socket, to, to_size, Side::remote);
   }
   return write_call(socket_at(descriptor), buffers,
                     {.dont_wait = (flags & MSG_DONTWAIT) != 0, .no_signal = (flags & MSG_NOSIGNAL) != 0});
@@ -269,6 +298,17 @@ int64_t sys_sendmsg(int descriptor, User<msghdr> given, int flags) {
               as_word(message.msg_name), message.msg_namelen);
 }
 
+// glibc sends a name's two queries with this. Like Linux, it may send fewer messages than it is given.
+int64_t sys_sendmmsg(int descriptor, User<mmsghdr> messages, unsigned count, int flags) {
+  if (count == 0) return 0;
+  const User<unsigned> sent{messages.address + offsetof(mmsghdr, msg_len)};
+  sent.write(0);
+  const int64_t result = sys_sendmsg(descriptor, {messages.address}, flags);
+  if (result < 0) return result;
+  sent.write(result);
+  return 1;
+}
+
 int64_t sys_recvmsg(int descriptor, User<msghdr> given, int flags) {
   msghdr message = given.read();
   PassedFiles files;
@@ -301,6 +341,7 @@ const Calls kCalls{
     {SYS_sendto, handler<sys_sendto>},
     {SYS_recvfrom, handler<sys_recvfrom>},
     {SYS_sendmsg, handler<sys_sendmsg>},
+    {SYS_sendmmsg, handler<sys_sendmmsg>},
     {SYS_recvmsg, handler<sys_recvmsg>},
 };
 

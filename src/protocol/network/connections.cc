@@ -9,7 +9,7 @@ namespace keel {
 KEEL_FIELDS(network::Ends, (1, peer), (2, peer_port), (3, port));
 KEEL_FIELDS(network::Permit, (1, dialled), (2, name), (3, tunnel));
 KEEL_FIELDS(network::Unfinished, (1, ends), (2, name), (3, is_counted), (4, unacknowledged), (5, unread));
-KEEL_FIELDS(network::Traffic, (1, has_exchanged_data), (2, unfinished), (3, unlisted));
+KEEL_FIELDS(network::Traffic, (1, has_exchanged_data), (2, unfinished), (3, unlisted), (4, is_drained));
 KEEL_FIELDS(network::Connections::Owner, (1, vm), (2, address));
 
 namespace network {
@@ -63,22 +63,36 @@ void Connections::set_owner(const Owner& owner) {
 }
 
 void Connections::note_data() {
-  if (!std::exchange(traffic_.has_exchanged_data, true))
-    journal_.record(as_note(extension::kTraffic, "", traffic_));
+  if (!std::exchange(traffic_.has_exchanged_data, true)) record_traffic();
 }
 
 void Connections::note_unfinished(const std::vector<Unfinished>& more) {
   if (more.empty()) return;
-  for (const Unfinished& each : more)
-    traffic_.unfinished.size() < Traffic::kMostListed ? traffic_.unfinished.push_back(each)
-                                                      : void(++traffic_.unlisted);
-  journal_.record(as_note(extension::kTraffic, "", traffic_));
+  std::vector<Unfinished>& all = traffic_.unfinished;
+  all.insert(all.end(), more.begin(), more.end());
+  const size_t surplus = all.size() - std::min(all.size(), Traffic::kMostListed);
+  all.erase(all.begin(), all.begin() + static_cast<ptrdiff_t>(surplus));
+  traffic_.unlisted += surplus;
+  record_traffic();
+}
+
+void Connections::note_drained() {
+  if (traffic_.has_exchanged_data && !std::exchange(traffic_.is_drained, true)) record_traffic();
+}
+
+void Connections::forget_unfinished() {
+  if (std::exchange(traffic_.unfinished, {}).empty()) return;
+  traffic_.unlisted = 0;
+  record_traffic();
 }
 
 void Connections::clear_traffic() {
-  if (!traffic_.has_exchanged_data && traffic_.unfinished.empty()) return;
-  traffic_ = {};
-  journal_.record(device::Extension{extension::kTraffic, "", ""});
+  if (!std::exchange(traffic_, {}).is_empty()) record_traffic();
+}
+
+void Connections::record_traffic() {
+  journal_.record(traffic_.is_empty() ? device::Extension{extension::kTraffic, "", ""}
+                                      : as_note(extension::kTraffic, "", traffic_));
 }
 
 }  // namespace network

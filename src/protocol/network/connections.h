@@ -47,8 +47,13 @@ struct Traffic {
   static constexpr size_t kMostListed = 64;
 
   bool has_exchanged_data = false;
-  std::vector<Unfinished> unfinished;
-  uint64_t unlisted = 0;  // Further ones.
+  std::vector<Unfinished> unfinished;  // The latest.
+  uint64_t unlisted = 0;               // Earlier ones.
+  bool is_drained = false;             // The program has ended, and its kernel has told of every loss.
+
+  bool is_empty() const { return !has_exchanged_data && unfinished.empty(); }
+  // For a program that has ended.
+  bool may_have_lost_bytes() const { return !unfinished.empty() || (has_exchanged_data && !is_drained); }
 };
 
 class Connections {
@@ -77,9 +82,13 @@ class Connections {
   const Traffic& traffic() const { return traffic_; }
   void note_data();
   void note_unfinished(const std::vector<Unfinished>& more);
+  void note_drained();
+  void forget_unfinished();
   void clear_traffic();
 
  private:
+  void record_traffic();
+
   Journal& journal_;
   std::map<Ends, Connection> table_;  // A guest could choose ends that all have one hash.
   Traffic traffic_;

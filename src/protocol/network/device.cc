@@ -2,6 +2,11 @@
 #include "protocol/network/device.h"
 
 namespace keel::network {
+namespace {
+
+Ipv4 address_to_tell(const Rules& rules) { return rules.empty() ? 0 : rules.guest_address(); }
+
+}  // namespace
 
 Device::Device(Journal& journal, Holder holder, Filter filter, Hooks hooks)
     : holder_(std::move(holder)),
@@ -15,7 +20,7 @@ Device::Device(Journal& journal, Holder holder, Filter filter, Hooks hooks)
 void Device::set_filter(Filter filter) {
   const Rules before = std::exchange(filter_, std::move(filter)).rules();
   enforce_filter();
-  if (filter_.rules().address != before.address) tell_guest_to_resume();
+  if (address_to_tell(filter_.rules()) != address_to_tell(before)) tell_guest_to_resume();
   if (filter_.rules() != before) announce();
   finish_step();
 }
@@ -96,7 +101,7 @@ void Device::guest_started() {
 
 void Device::tell_guest_to_resume() {
   for_guest_.add_copy(
-      guest_notes::bytes_of(guest_notes::Resumed{.address = filter_.rules().guest_address()}));
+      guest_notes::bytes_of(guest_notes::Resumed{.address = address_to_tell(filter_.rules())}));
 }
 
 void Device::deliver() {

@@ -68,6 +68,7 @@ class Device {
   void end_connections();
   size_t open_connections() const { return connections_.size(); }
   const Traffic& traffic() const { return connections_.traffic(); }  // Since `clear_traffic`.
+  void forget_unfinished() { connections_.forget_unfinished(); }
   void clear_traffic() { connections_.clear_traffic(); }
 
   // For operators.
@@ -124,7 +125,8 @@ class Device {
   Connection* answer(const Ends& ends, const tcp::Segment& segment);
   const TunnelId* tunnel_for(const Target& target) const;
   void refuse(const tcp::Segment& segment);
-  void take_end(const guest_notes::Ended& note, std::vector<Unfinished>& unfinished);
+  Unfinished read_loss(const guest_notes::Lost& note);
+  void take_drained();
   void take_lookup(const guest_notes::Lookup& note, std::string_view message, Time now);
 
   const Holder holder_;

@@ -28,7 +28,12 @@ bool Device::take(const Bytes& batch) {
       if (outbound_.allow(now, segment->destination.address, segment->opens(), record->size()))
         has_new_data |= take_segment(batch, *record, *segment);
     } else if (const auto ended = guest_notes::read<guest_notes::Ended>(*record)) {
-      take_end(*ended, unfinished);
+      connections_.close({ended->peer, ended->peer_port, ended->port});
+    } else if (const auto lost = guest_notes::read<guest_notes::Lost>(*record)) {
+      unfinished.push_back(read_loss(*lost));
+    } else if (guest_notes::read<guest_notes::Drained>(*record)) {
+      if (has_new_data) connections_.note_data();
+      take_drained();
     } else if (const auto lookup = guest_notes::read<guest_notes::Lookup>(*record)) {
       take_lookup(*lookup, record->substr(sizeof *lookup), now);
     }
@@ -117,13 +122,17 @@ void Device::refuse(const tcp::Segment& segment) {
   if (!segment.has(tcp::kRst)) for_guest_.add_copy(tcp::Packet(tcp::reset_for(segment)).bytes());
 }
 
-void Device::take_end(const guest_notes::Ended& note, std::vector<Unfinished>& unfinished) {
+Unfinished Device::read_loss(const guest_notes::Lost& note) {
   const Ends ends{note.peer, note.peer_port, note.port};
   const Connection* connection = connections_.find(ends);
-  if (connection == nullptr) return;
-  if (note.unacknowledged > 0 || note.unread > 0)
-    unfinished.push_back({ends, connection->permit.name, true, note.unacknowledged, note.unread});
-  connections_.close(ends);
+  return {ends, connection != nullptr ? connection->permit.name : "", true, note.unacknowledged, note.unread};
+}
+
+// No reset is sent, since a peer might then drop bytes that it has acknowledged and has yet to read.
+void Device::take_drained() {
+  for (const Ends& ends : connections_.all()) connections_.close(ends);
+  connections_.note_drained();
+  guest_stopped();
 }
 
 void Device::take_lookup(const guest_notes::Lookup& note, std::string_view message, Time now) {

@@ -29,12 +29,17 @@ const tcp::Endpoint kQueue{stand_in_for("queue.example"), 5672};
 const TunnelId kTunnel{7, "operator:ann"};
 const TunnelUses kUses{{9878}, {parse_target("queue.example:5672").value()}};
 
-std::string ended(tcp::Endpoint guest, tcp::Endpoint peer, uint32_t unacknowledged = 0, uint32_t unread = 0) {
-  return std::string(guest_notes::bytes_of(guest_notes::Ended{.port = guest.port,
-                                                              .peer = peer.address,
-                                                              .peer_port = peer.port,
-                                                              .unacknowledged = unacknowledged,
-                                                              .unread = unread}));
+std::string ended(tcp::Endpoint guest, tcp::Endpoint peer) {
+  return std::string(guest_notes::bytes_of(
+      guest_notes::Ended{.port = guest.port, .peer = peer.address, .peer_port = peer.port}));
+}
+
+std::string lost(tcp::Endpoint guest, tcp::Endpoint peer, uint32_t unacknowledged, uint32_t unread) {
+  return std::string(guest_notes::bytes_of(guest_notes::Lost{.port = guest.port,
+                                                             .peer = peer.address,
+                                                             .peer_port = peer.port,
+                                                             .unacknowledged = unacknowledged,
+                                                             .unread = unread}));
 }
 
 std::string resumed(Ipv4 address = kGuest) {
@@ -71,7 +76,7 @@ class NetworkDevice : public testing::Test {
     holder_.emplace(std::move(journal), Device::Holder{vm_, generation_, kSelf}, Filter(rules_, 0, {}),
                     hooks);
     device().guest_started();
-    EXPECT_THAT(delivered(), ElementsAre(resumed(rules_.guest_address())));
+    EXPECT_THAT(delivered(), ElementsAre(resumed(rules_.empty() ? 0 : rules_.guest_address())));
     holder_->commit();
   }
   void fail_over() {
@@ -333,8 +338,8 @@ TEST_F(NetworkDevice, AProgramsEndListsTheConnectionsThatDidNotFinish) {
   const tcp::Endpoint bank{bank_address_, 9443};
   dial(bank);
   // The kernel drains one, gives one up, and dies before it has seen to the third.
-  device().take(batch(
-      {ended(kListener, kClient), ended(kDialler, kBank, 30, 4), packet(kDialler, bank, kAck, "last")}));
+  device().take(batch({ended(kListener, kClient), lost(kDialler, kBank, 30, 4), ended(kDialler, kBank),
+                       packet(kDialler, bank, kAck, "last")}));
   device().guest_stopped();
   device().end_connections();
   EXPECT_THAT(emit({}), ElementsAre(Pair("self", testing::EndsWith("last")),
@@ -344,6 +349,18 @@ TEST_F(NetworkDevice, AProgramsEndListsTheConnectionsThatDidNotFinish) {
   EXPECT_THAT(device().traffic().unfinished,
               ElementsAre(testing::FieldsAre(ends_of(kDialler, kBank), "", true, 30, 4),
                           testing::FieldsAre(ends_of(kDialler, bank), "bank.example", false, 0, 0)));
+}
+
+TEST_F(NetworkDevice, OnlyTheKernelsLastWordShowsThatNothingWasLost) {
+  accept_client();
+  dial(kBank);
+  emit({packet(kDialler, kBank, kAck, "pay"), ended(kDialler, kBank)});
+  EXPECT_TRUE(device().traffic().may_have_lost_bytes());
+  emit({std::string(guest_notes::bytes_of(guest_notes::Drained{}))});
+  fail_over();
+  device().end_connections();
+  EXPECT_THAT(emit({}), IsEmpty()) << "a reset could cost the peer what it has yet to read";
+  EXPECT_FALSE(device().traffic().may_have_lost_bytes());
 }
 
 TEST_F(NetworkDevice, TheTableAndTheListAreBounded) {

@@ -11,8 +11,12 @@
 
 namespace keel::network::guest_notes {
 
+// Whether a peer has come by an operator's tunnel (ipv4.h). The program sees it as one on the loopback
+// address, as with `ssh -L`. That gives an operator, who can replace the program, nothing new.
+constexpr bool is_operator(uint32_t peer) { return peer >> 24 == 243; }
+
 // A note's first byte. That of an IPv4 packet is 0x40 or more.
-enum Kind : uint16_t { kResumed = 1, kEnded = 2, kLookup = 3 };
+enum Kind : uint16_t { kResumed = 1, kEnded = 2, kLookup = 3, kLost = 4, kDrained = 5 };
 
 // To the guest, before anything else on each runner, and whenever packets may have been lost. The kernel
 // sends a segment on each connection, and again all that is unacknowledged.
@@ -21,7 +25,7 @@ struct Resumed {
 
   Kind kind = kKind;
   uint16_t unused = 0;
-  uint32_t address = 0;  // The guest's own. A copy's differs from that which its memory has.
+  uint32_t address = 0;  // The guest's own, or 0 if it has no rules. A copy's differs from its memory's.
 };
 
 // From the guest, once for each connection on which it has sent a SYN, after the last segment of that.
@@ -33,10 +37,28 @@ struct Ended {
   uint32_t peer = 0;
   uint16_t peer_port = 0;
   uint16_t unused = 0;
-  // The bytes that went with it, if the program has ended. While that runs they are given as 0: a peer that
-  // leaves early is an everyday event, and says nothing of whether the program's end will be clean.
-  uint32_t unacknowledged = 0;
-  uint32_t unread = 0;
+};
+
+// From the guest: bytes have gone with a connection. This may come before or after its `Ended`, and once for
+// each direction.
+struct Lost {
+  static constexpr Kind kKind = kLost;
+
+  Kind kind = kKind;
+  uint16_t port = 0;
+  uint32_t peer = 0;
+  uint16_t peer_port = 0;
+  uint16_t unused = 0;
+  uint32_t unacknowledged = 0;  // The program wrote them.
+  uint32_t unread = 0;          // The guest may have acknowledged them.
+};
+
+// From the guest, last of all. The program has ended, and each byte of its connections has reached the peer
+// or the program, or has been in a `Lost`. No `Ended` follows for the connections that are left.
+struct Drained {
+  static constexpr Kind kKind = kDrained;
+
+  Kind kind = kKind;
 };
 
 // A DNS message follows: a query from the guest, or the response to it. Either may be lost, as a datagram

@@ -92,8 +92,13 @@ class World {
     }
     const tcp::Endpoint guest = endpoint();
     const tcp::Endpoint peer = endpoint();
+    if (kind == 1) return std::string(guest_notes::bytes_of(guest_notes::Drained{}));
+    if (kind % 16 == 1) {
+      return std::string(guest_notes::bytes_of(
+          guest_notes::Ended{.port = guest.port, .peer = peer.address, .peer_port = peer.port}));
+    }
     if (kind % 8 == 1) {
-      return std::string(guest_notes::bytes_of(guest_notes::Ended{
+      return std::string(guest_notes::bytes_of(guest_notes::Lost{
           .port = guest.port, .peer = peer.address, .peer_port = peer.port, .unread = byte()}));
     }
     if (kind == 2) return std::string(guest_notes::bytes_of(guest_notes::Lookup{})) + dns_query("bank");

@@ -58,6 +58,7 @@ struct Vitals {
   uint64_t free_bytes = 0;
   bool old_kernel = false;   // An earlier release loaded it.
   bool sees_to_end = false;  // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
+  bool lacks_tcp = false;    // It has a kernel that takes no packets.
   Owing owing;               // As of its latest cut or sleep, and never with a list.
 };
 
@@ -78,6 +79,7 @@ struct Epoch {
       false;    // Its kernel exchanged one release's files for another's, before the program began.
   Owing owing;  // With the list, if it is known, in a last epoch and in the first after `list_owed`.
   std::vector<GuestCall> calls;
+  Bytes packets;  // A batch (network/batch.h), with the kernel's notes among them. None of it is checked.
 
   bool uses_outlet() const {
     return !swaps.empty() || std::ranges::count(calls, CallStep::made, &GuestCall::step) > 0;
@@ -146,6 +148,8 @@ class Machine {
   virtual void show_inherited(std::span<const InheritedSwap> /*swaps*/) {}
   // Gives the guest's kernel the pieces of a copy of files, after those of any earlier one.
   virtual void deliver_files(const std::vector<Bytes>& /*pieces*/) {}
+  // A batch for the guest's kernel. What finds no room is dropped. Packets do not count as inputs.
+  virtual void deliver_packets(const Bytes& /*batch*/) {}
 };
 
 struct SwapNumbers {
@@ -195,6 +199,8 @@ struct MachineStart {
   bool allows_copy_on_write = true;  // Likewise for pages that processes read together, and a host of 0.5.0.
   // The guest is known to have lived then, on another host. An idle one has no checkpoints to show that.
   Period alive;
+  bool needs_sockets = false;   // If it has no kernel yet, it is to get the larger one.
+  std::vector<uint16_t> ports;  // It is up once it listens on one of these, unless it has a port for HTTP.
 };
 
 struct Program;

@@ -34,9 +34,10 @@ struct Recorders final : Listener {
   User* accept(Connection& connection) override {
     if (is_full) return nullptr;
     all.emplace_back().connection = &connection;
+    all.back().reads = reads;
     return &all.back();
   }
-  void lost(const Loss& loss) override { losses.push_back(loss); }
+  void lost(const Ends&, size_t bytes) override { losses.push_back(bytes); }
   void gone(const Ends& ends) override { departed.push_back(ends); }
 
   Recorder& connect(Stack& stack, const Ends& ends, Time now) {
@@ -47,9 +48,10 @@ struct Recorders final : Listener {
 
   Answer answer = Answer::admit;
   bool is_full = false;
+  bool reads = true;  // For the users that it accepts.
   std::deque<Recorder> all;
   std::vector<Ends> departed;
-  std::vector<Loss> losses;
+  std::vector<size_t> losses;
 };
 
 }  // namespace keel::tcp

@@ -37,6 +37,7 @@ void DaemonLink::show(const Vitals& vitals, const OwingFrame& owing) {
   control_.free_pages = vitals.free_bytes / kPageSize;
   control_.old_kernel = vitals.old_kernel;
   control_.sees_to_end = vitals.sees_to_end;
+  control_.lacks_tcp = vitals.lacks_tcp;
   control_.owing.known = owing.known;
   control_.owing.first_kernel = owing.first_kernel;
   control_.owing.keeps_read = owing.keeps_read;
@@ -64,7 +65,7 @@ std::span<char> DaemonLink::wait_for_room(size_t least) {
   }
 }
 
-size_t DaemonLink::send(FrameKind kind, std::initializer_list<std::string_view> pieces) {
+size_t DaemonLink::send_joined(FrameKind kind, std::span<const std::string_view> pieces) {
   size_t size = 0;
   for (const std::string_view piece : pieces) size += piece.size();
   char* out = wait_for_room(size).data();
@@ -93,6 +94,11 @@ void DaemonLink::send_reply(uint64_t ticket, std::string_view body) {
   uncut_.output_bytes += send(FrameKind::reply, {bytes_of(ReplyFrame{ticket}), body});
   ++uncut_.replies;
   reply_bytes_ += body.size();
+}
+
+void DaemonLink::send_packet(std::span<const std::string_view> pieces) {
+  uncut_.output_bytes += send_joined(FrameKind::packet, pieces);
+  ++uncut_.packets;
 }
 
 void DaemonLink::send_console(std::string_view text) {

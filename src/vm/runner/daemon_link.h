@@ -22,7 +22,8 @@ class DaemonLink {
     size_t inputs = 0;
     size_t swaps = 0;
     size_t replies = 0;
-    size_t output_bytes = 0;  // Of the swaps and replies.
+    size_t packets = 0;
+    size_t output_bytes = 0;  // Of the swaps, replies and packets.
     size_t console_bytes = 0;
     bool switching = false;
   };
@@ -50,10 +51,12 @@ class DaemonLink {
   void sleep(uint32_t seen_updates, uint32_t reasons, Time deadline);
   // Asks for an interrupt instead. False if it may have been missed.
   bool interrupt_for(uint32_t seen_updates, uint32_t reasons);
-  bool interrupts_for_input() const { return (control_.waiting_for & kWakeInput) != 0; }
+  bool interrupts_for(uint32_t reasons) const { return (control_.waiting_for & reasons) == reasons; }
 
   std::optional<Frame> peek_input();
   void pop_input() { inputs_.pop(); }
+  std::optional<Frame> peek_packet() { return packets_.peek(); }
+  void pop_packet() { packets_.pop(); }
   void show(const Vitals& vitals, const OwingFrame& owing);
 
   // These wait while the ring is full.
@@ -62,6 +65,7 @@ class DaemonLink {
                  std::string_view value);
   void send_call(const CallFrame& frame, std::string_view head, std::string_view body);
   void send_reply(uint64_t ticket, std::string_view body);
+  void send_packet(std::span<const std::string_view> pieces);
   void send_console(std::string_view text);
   // Tells the daemon, once and if it asked, that the guest is ready for input.
   void send_up();
@@ -93,12 +97,16 @@ class DaemonLink {
 
  private:
   std::span<char> wait_for_room(size_t least);
-  size_t send(FrameKind kind, std::initializer_list<std::string_view> pieces);
+  size_t send_joined(FrameKind kind, std::span<const std::string_view> pieces);
+  size_t send(FrameKind kind, std::initializer_list<std::string_view> pieces) {
+    return send_joined(kind, pieces);
+  }
   void close_changes_frame();
   void next_changes_frame();
 
   Control& control_ = channel().control;
   RingReader inputs_{control_.inputs, channel().inputs};
+  RingReader packets_{control_.packets, channel().packets};
   RingWriter outputs_{control_.outputs, channel().outputs};
   std::span<char> changes_room_;
   size_t changes_size_ = 0;

@@ -34,8 +34,9 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     const KernelState& kernel = guest.state.kernel;
     const bool thread = kernel.turn != 0;
     if (!thread || kernel.limits.may_wait != 0) {
+      const uint32_t for_kernel = thread ? kernel.limits.stop_for_input & kPackets : 0;
       scheduler.wait(thread ? std::min(deadline, kernel.limits.deadline) : deadline,
-                     wanted.outcomes_only ? kOutcomes : kAnyEvent);
+                     (wanted.outcomes_only ? kOutcomes : kAnyEvent) | for_kernel);
       input = guest.inputs.peek(wanted.outcomes_only);
     }
     if (!input && thread && guest.clock() < deadline) return std::nullopt;

@@ -45,6 +45,7 @@ void Guest::resume() {
     give_up(Errc::io, "the memory image has an unknown format");
   }
   memory.start();
+  if (control.needs_sockets != 0 && state.kernel.heap_start == 0) state.kernel.with_services = 1;
   mirrors.read(memory, state.kernel.mirrors, state.kernel.mirror_count, sizes.disk_pages);
   if (state.wall_ns == 0) {
     state.monotonic_ns = control.clock_ns;
@@ -138,7 +139,8 @@ void Guest::show_vitals(const OwingFrame& owing) {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
              .old_kernel = has_old_kernel(state),
-             .sees_to_end = kernel_sees_to_end()},
+             .sees_to_end = kernel_sees_to_end(),
+             .lacks_tcp = state.kernel.heap_start != 0 && state.kernel_has_tcp == 0},
             owing);
 }
 

@@ -28,7 +28,8 @@ Inputs::Input split(std::string_view body) {
 }  // namespace
 
 bool Inputs::has(uint32_t kinds) {
-  if (kinds == 0) return false;
+  if ((kinds & kPackets) != 0 && link_.peek_packet()) return true;
+  if (!wants_events(kinds)) return false;
   if ((kinds & kAnyEvent) != 0) return peek(false).has_value();
   const bool outcome = peek(true).has_value();
   return ((kinds & kOutcomes) != 0 && outcome) || ((kinds & kRequests) != 0 && !passed_.empty()) ||

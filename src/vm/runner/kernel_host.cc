@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <cstring>
 
+#include "protocol/network/batch.h"
 #include "vm/executable.h"
 #include "vm/runner/cpuid.h"
 #include "vm/runner/owed.h"
@@ -68,6 +69,7 @@ bool KernelHost::load() {
   guest_.registers = {.rsp = address_of(stack_place.end) - stack.size(), .rip = kernel.entry};
   guest_.state.asked_for_path = 0;
   guest_.state.kernel_version = kKernelVersion;
+  guest_.state.kernel_has_tcp = state_.with_services;
   trap_cpuid();
   return true;
 }
@@ -151,6 +153,35 @@ int64_t KernelHost::take_piece(uint64_t address, uint64_t size, bool amid_copy) 
   });
 }
 
+int64_t KernelHost::take_packet(uint64_t address, uint64_t size) {
+  const std::optional<Frame> frame = guest_.link.peek_packet();
+  if (!frame) return 0;
+  size = std::min(size, frame->body.size());
+  if (!guest_.memory.allows(address, size, PROT_WRITE)) return -EFAULT;
+  frame->body.copy(guest_.memory.writable(address, size), size);
+  guest_.link.pop_packet();
+  return static_cast<int64_t>(size);
+}
+
+int64_t KernelHost::send_packet(uint64_t list, uint64_t count) {
+  Memory& memory = guest_.memory;
+  std::array<Span, kMostSpans> spans;
+  if (count > spans.size() || !memory.allows(list, count * sizeof(Span), PROT_READ)) return -EINVAL;
+  memory.readable(list, count * sizeof(Span)).copy(reinterpret_cast<char*>(spans.data()), sizeof spans);
+  std::array<std::string_view, kMostSpans> pieces;
+  size_t total = 0;
+  for (size_t place = 0; place < count; ++place) {
+    const auto [address, size] = spans[place];
+    if (!memory.allows(address, size, PROT_READ)) return -EFAULT;
+    total += size;
+    if (total > network::kLargestRecord) return -EMSGSIZE;
+    pieces[place] = memory.readable(address, size);
+  }
+  if (total == 0) return -EMSGSIZE;
+  guest_.link.send_packet(std::span(pieces).first(count));
+  return 0;
+}
+
 int64_t KernelHost::raise_format(uint64_t format) {
   guest_.state.format = std::max(guest_.state.format, format);
   return 0;
@@ -191,6 +222,17 @@ bool KernelHost::serve_call() {
       break;
     case KernelCall::take_piece:
       result = take_piece(a, b, guest_.registers.rcx != 0);
+      break;
+    case KernelCall::take_packet:
+      result = take_packet(a, b);
+      break;
+    case KernelCall::send_packet:
+      result = send_packet(a, b);
+      break;
+    case KernelCall::listens:
+      if (guest_.state.not_serving == 0 &&
+          std::ranges::any_of(channel().control.ports, [a](uint16_t port) { return port == a; }))
+        guest_.link.send_up();
       break;
     case KernelCall::has_input:
       result = guest_.inputs.has(a) ? 1 : 0;

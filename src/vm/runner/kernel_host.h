@@ -31,6 +31,8 @@ class KernelHost {
   void idle(int64_t deadline, uint32_t inputs);
   int64_t write_blocks(uint64_t list, uint64_t count);
   int64_t take_piece(uint64_t address, uint64_t size, bool amid_copy);
+  int64_t take_packet(uint64_t address, uint64_t size);
+  int64_t send_packet(uint64_t list, uint64_t count);
   int64_t raise_format(uint64_t format);
   int64_t set_kind(PageRun run, uint32_t kind);
   Turn& turn_at(uint64_t address);

@@ -33,6 +33,12 @@ constexpr size_t kLeastBytesAPage = kPageSize / 8;
 // While scanning, only the timer stops the guest. It cannot write new pages faster than this.
 constexpr Duration kFastestPage = 1500ns;
 
+// `kinds` are bits of InputKind.
+uint32_t wakes_for(uint32_t kinds) {
+  return (wants_events(kinds) ? kWakeInput : kWakeNothing) |
+         ((kinds & kPackets) != 0 ? kWakePackets : kWakeNothing);
+}
+
 }  // namespace
 
 // Says whether the guest has just given an output that may bring the cut forward.
@@ -79,7 +85,8 @@ size_t Scheduler::epoch_size() const {
 bool Scheduler::epoch_full() const {
   const DaemonLink::Uncut& uncut = guest_.link.uncut();
   return (epoch_size() >= bulk_limit() && epoch_size() >= epoch_limit()) ||
-         uncut.replies >= kMaxEpochReplies || uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
+         uncut.replies >= kMaxEpochReplies || uncut.packets >= kMaxEpochPackets ||
+         uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
 }
 
 bool Scheduler::epoch_quiet() const {
@@ -108,7 +115,7 @@ Time Scheduler::turn_deadline() const {
 
 void Scheduler::turn_begins() {
   const bool hears_of_input =
-      guest_.state.kernel.limits.stop_for_input == 0 || guest_.link.interrupts_for_input();
+      guest_.link.interrupts_for(wakes_for(guest_.state.kernel.limits.stop_for_input));
   if (!hears_of_input || !guest_.cpu.interrupts_by(turn_deadline())) Cpu::interrupt();
 }
 
@@ -145,7 +152,7 @@ void Scheduler::wait(const int64_t& deadline, uint32_t inputs) {
     const Pace pace = look_around(now);
     const bool parked = now < until && !guest_.inputs.has(inputs) && !guest_.pieces.are_news() &&
                         guest_.state.has_untold_standstill == 0;
-    if (parked && inputs != kNoInput && !may_have_queue()) unanswered_ = 0;
+    if (parked && wants_events(inputs) && !may_have_queue()) unanswered_ = 0;
     const bool full = epoch_full();
     const Time due = std::min(cut_due_, output_due());
     const bool cut_wanted = full || now >= due || link.wants_list() || (parked && output_ != Output::none);
@@ -171,7 +178,7 @@ void Scheduler::wait(const int64_t& deadline, uint32_t inputs) {
     Time wake = cut_wanted ? Time::max() : dozing ? quiet_ends_ : due;
     wake = std::min(wake, guest_.memory.preloading_due());
     if (parked) {
-      reasons |= inputs != kNoInput ? kWakeInput : kWakeNothing;
+      reasons |= wakes_for(inputs);
       const bool is_leased = now < link.lease();
       reasons |= is_leased ? kWakeNothing : kWakeLease;
       wake = std::min({wake, is_leased ? until : Time::max(), chores_due()});
@@ -180,7 +187,7 @@ void Scheduler::wait(const int64_t& deadline, uint32_t inputs) {
     } else if (full || guest_.disk.full() || link.awaits_reply_room()) {
       reasons |= kWakePace | kWakeInput;
     } else {
-      reasons |= guest_.state.kernel.limits.stop_for_input != 0 ? kWakeInput : kWakeNothing;
+      reasons |= wakes_for(guest_.state.kernel.limits.stop_for_input);
       if (link.interrupt_for(seen, reasons)) return let_run(now, wake);
       continue;
     }

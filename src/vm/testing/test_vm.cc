@@ -121,8 +121,11 @@ void TestVm::resume(Duration lease) {
                               trial,
                               nullptr,
                               terminate,
-                              false,
-                              {}});
+                              kill,
+                              {},
+                              {},
+                              on_resume != nullptr});
+  if (on_resume) on_resume();
   machine->show_inherited(inherited);
   send_pace();
   machine->lease_until(std::chrono::steady_clock::now() + lease);

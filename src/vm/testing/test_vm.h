@@ -72,10 +72,12 @@ class TestVm {
   uint64_t window = 16;
   uint64_t epoch_bytes = MiB;
   std::function<void(const Epoch&)> on_epoch;
+  std::function<void()> on_resume;  // Before the first lease. With it, the guest needs sockets.
   bool report_up = false;
   std::optional<Bytes> trial;
   // For the next `resume`.
   std::optional<uint64_t> terminate;
+  bool kill = false;
   std::vector<InheritedSwap> inherited;
   ReadPages read_of_other_vms;
 

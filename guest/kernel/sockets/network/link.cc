@@ -3,9 +3,12 @@
 #include <netinet/tcp.h>
 
 #include "base/result.h"
+#include "protocol/network/guest_notes.h"
 
 namespace keel::kernel {
 namespace {
+
+using network::guest_notes::is_operator;
 
 constexpr size_t kSocketTakes = 256 * KiB;  // At least.
 
@@ -62,22 +65,31 @@ Link::Link(tcp::Endpoint remote, std::function<void(Link&)> on_stir) : on_stir_(
 }
 
 // The kernel's own listeners, such as the outlet, are for the program alone.
-bool Link::is_served(tcp::Endpoint local) {
-  const Socket* listener = End(nullptr).find(address_of(local));
-  return listener != nullptr && listener->listening() && listener->on_connection == nullptr;
+std::optional<Address> Link::listener_for(const tcp::Ends& ends) {
+  const auto is_served = [](const Address& address) {
+    const Socket* listener = End(nullptr).find(address);
+    return listener != nullptr && listener->listening() && listener->on_connection == nullptr;
+  };
+  if (is_operator(ends.remote.address) && is_served(loopback(ends.local.port)))
+    return loopback(ends.local.port);
+  return is_served(address_of(ends.local)) ? std::optional(address_of(ends.local)) : std::nullopt;
 }
 
 int64_t Link::queue_at_listener(tcp::Connection& connection) {
   connection_ = &connection;
-  const tcp::Endpoint local = connection.status().ends.local;
-  return is_served(local) ? end_.connect(address_of(local)) : -ECONNREFUSED;
+  ends_ = connection.status().ends;
+  if (is_operator(ends_.remote.address)) end_.local.host = INADDR_LOOPBACK;
+  const std::optional<Address> listener = listener_for(ends_);
+  return listener ? end_.connect(*listener) : -ECONNREFUSED;
 }
 
 void Link::join(Socket& socket, tcp::Connection& connection) {
   connection_ = &connection;
   const int family = socket.local.family;
-  socket.local = address_of(connection.status().ends.local);
+  ends_ = connection.status().ends;
+  socket.local = address_of(ends_.local);
   socket.local.family = family;
+  socket.awaits_handshake = true;
   writer_waits_ = true;
   end_.join(socket);
 }
@@ -86,6 +98,11 @@ bool Link::has_room() {
   const bool has = connection_->failure() || (connection_->opened() && connection_->room() > 0);
   writer_waits_ |= !has;
   return has;
+}
+
+bool Link::has_passed_on_all() {
+  closer_waits_ = !connection_->failure() && !(end_.peer_has_finished() && connection_->all_acknowledged());
+  return !closer_waits_;
 }
 
 int64_t Link::take_written(std::string_view bytes) {
@@ -144,23 +161,40 @@ bool Link::follow_program() {
 }
 
 void Link::pass_on_failure() {
+  if (std::exchange(has_passed_failure_, true)) return;
   const tcp::Failure failure = *connection_->failure();
-  if (failure != tcp::Failure::reset) programs_end_.lock()->fail_connect(errno_of(failure));
-  connection_->abort();
+  const SocketPointer socket = programs_end_.lock();
+  failure == tcp::Failure::reset ? socket->receive_reset() : socket->fail_connect(errno_of(failure));
 }
 
 bool Link::work() {
   pass_on_waiting();
   if (!follow_program()) return false;
+  if (connection_->opened()) programs_end_.lock()->awaits_handshake = false;
   if (writer_waits_ && has_room()) {
     writer_waits_ = false;
     end_.wake_writer();
   }
+  if (closer_waits_ && has_passed_on_all()) end_.wake_writer();
   // Every byte that was acknowledged reaches the program before any end does.
   if (!waiting_.empty()) return true;
   if (connection_->peer_finished() && !std::exchange(has_passed_end_, true)) end_.shutdown(SHUT_WR);
   if (!connection_->failure()) return true;
   pass_on_failure();
+  if (in_socket_ > 0) return true;  // It stays to learn whether the program reads them.
+  connection_->abort();
+  return false;
+}
+
+bool Link::drain() {
+  is_draining_ = true;
+  const bool is_sound = connection_->opened() && !connection_->failure();
+  // As at a close. A FIN would tell the peer that its bytes were read.
+  const SocketPointer socket = programs_end_.lock();
+  const bool resets = unread() > 0 || (socket && socket->aborts_at_close());
+  if (is_sound && !resets && connection_->can_write()) connection_->shut_down();
+  if (is_sound && !connection_->all_acknowledged()) return true;
+  is_sound && !resets ? connection_->close() : connection_->abort();
   return false;
 }
 

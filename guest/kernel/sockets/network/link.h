@@ -18,8 +18,8 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   // `on_stir` asks for a call to `work`. It must not throw.
   Link(tcp::Endpoint remote, std::function<void(Link&)> on_stir);
 
-  // Whether one of the program's sockets listens there.
-  static bool is_served(tcp::Endpoint local);
+  // Where one of the program's sockets listens for this connection, if any does.
+  static std::optional<Address> listener_for(const tcp::Ends& ends);
   // Puts a new socket in that listener's queue. It gives 0, -EAGAIN if that is full, or -ECONNREFUSED.
   int64_t queue_at_listener(tcp::Connection& connection);
   // The socket becomes writable, or fails, when the handshake ends.
@@ -28,6 +28,13 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   // Passes on what either end has done. False once the link has given its connection up, and must be
   // destroyed.
   bool work();  // After std::bad_alloc it can be called again.
+  // In place of that, once the program has ended. It takes no more, and ends when the peer has all that was
+  // written, so that unread bytes cost no written one.
+  bool drain();
+  void shrink_queues() { end_.shrink_peers_queue(); }
+
+  const tcp::Ends& ends() const { return ends_; }
+  size_t unread() const { return in_socket_ + waiting_.size(); }
 
   bool take(std::string_view bytes) override;
   void changed() override { on_stir_(*this); }
@@ -44,6 +51,7 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
     int64_t take(std::string_view bytes) override { return link_->take_written(bytes); }
     bool has_room() const override { return link_->has_room(); }
     void note_read(size_t count) override { link_->note_read(count); }
+    bool has_passed_on_all() override { return link_->has_passed_on_all(); }
 
     Link* link_;
   };
@@ -51,13 +59,15 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   int64_t take_written(std::string_view bytes);
   bool has_room();
   void note_read(size_t count);
-  bool can_pass_on() const { return !end_.peer_closed() && !end_.finished(); }
+  bool has_passed_on_all();
+  bool can_pass_on() const { return !is_draining_ && !end_.peer_closed() && !end_.finished(); }
   void pass_on_waiting();
   bool follow_program();
   void pass_on_failure();
 
   std::function<void(Link&)> on_stir_;
   tcp::Connection* connection_ = nullptr;
+  tcp::Ends ends_;
   End end_{this};
   Watch watch_;
   std::weak_ptr<Socket> programs_end_;
@@ -67,7 +77,10 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   ByteQueue waiting_;
   size_t in_socket_ = 0;
   bool writer_waits_ = false;
+  bool closer_waits_ = false;
   bool has_passed_end_ = false;
+  bool has_passed_failure_ = false;
+  bool is_draining_ = false;
 };
 
 }  // namespace keel::kernel

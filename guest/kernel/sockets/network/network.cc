@@ -3,6 +3,9 @@
 namespace keel::kernel {
 namespace {
 
+// Up to so many sockets keep the memory that their largest burst needed, which is outside the stack's budget.
+constexpr size_t kFewLinks = 16;
+
 // The library's own resource asks for aligned memory, and so would bypass the kernel's `operator new`, which
 // keeps large buffers from taking the last of the heap.
 class Heap final : public std::pmr::memory_resource {
@@ -55,14 +58,19 @@ Network::Answer Network::consider(const tcp::Ends& ends) {
   const bool seems_local =
       ends.remote.address == address_ || ends.remote.address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
   if (ends.local.address != address_ || seems_local) return Answer::ignore;
+  if (is_draining_) return Answer::ignore;  // The next program may be there when the peer asks again.
   try {
-    return Link::is_served(ends.local) ? Answer::admit : Answer::refuse;
+    return Link::listener_for(ends) ? Answer::admit : Answer::refuse;
   } catch (const std::bad_alloc&) {
     return Answer::ignore;
   }
 }
 
 tcp::User* Network::accept(tcp::Connection& connection) {
+  if (is_draining_) {
+    connection.abort();
+    return nullptr;
+  }
   auto node = make_link(connection.status().ends.remote);
   const int64_t result = node.mapped()->queue_at_listener(connection);
   if (result == 0) return links_.insert(std::move(node)).position->second.get();
@@ -80,9 +88,11 @@ void Network::work(LinkList& starved) {
   while (!stirred_.empty()) {
     Link& link = stirred_.front();
     try {
-      if (link.work()) {
+      if (is_draining_ ? link.drain() : link.work()) {
+        if (links_.size() > kFewLinks) link.shrink_queues();
         link.unlink();
       } else {
+        if (link.unread() > 0) device_.lost(link.ends(), 0, link.unread());
         links_.erase(&link);
       }
     } catch (const std::bad_alloc&) {
@@ -97,15 +107,20 @@ Time Network::flush(Time now) {
   // The stack's timers can stir links, and links can give the stack more to send.
   do {
     work(starved);
-    while (device_.has_room()) {
-      const auto packet = stack_.next_packet(now);
-      if (!packet) break;
-      device_.send(*packet);
-    }
+    while (const auto packet = stack_.next_packet(now)) device_.send(*packet);
   } while (!stirred_.empty());
   stirred_.swap(starved);
-  return std::min(device_.has_room() ? stack_.deadline() : Time::max(),
-                  stirred_.empty() ? Time::max() : now + Duration(Timer::kRetryAfter));
+  return std::min(stack_.deadline(), stirred_.empty() ? Time::max() : now + Duration(Timer::kRetryAfter));
+}
+
+void Network::begin_to_drain() {
+  is_draining_ = true;
+  for (const auto& [key, link] : links_) link->changed();
+}
+
+bool Network::is_drained() const {
+  const tcp::Totals& totals = stack_.totals();
+  return is_draining_ && links_.empty() && totals.unacknowledged + totals.unacknowledged_fins == 0;
 }
 
 }  // namespace keel::kernel

@@ -12,13 +12,13 @@ class Network final : tcp::Listener {
  public:
   class Device {
    public:
-    virtual bool has_room() const = 0;  // For any one packet. When this becomes true, call `flush`.
     virtual void send(const tcp::Packet& packet) = 0;
     // Call `flush` before the VM next idles, or after some 200 µs, so that a reply can carry its request's
     // ACK. It must not throw.
     virtual void flush_soon() = 0;
-    // A connection has sent its last packet. This may come while there is no room, and must not throw.
-    virtual void ended(const tcp::Ends& ends, const tcp::Loss& loss) = 0;
+    // Neither of these may throw. They stand for the notes of protocol/network/guest_notes.h.
+    virtual void ended(const tcp::Ends& ends) = 0;
+    virtual void lost(const tcp::Ends& ends, size_t unacknowledged, size_t unread) = 0;
 
    protected:
     ~Device() = default;
@@ -36,7 +36,11 @@ class Network final : tcp::Listener {
   // Call it between system calls. It gives the time by which to call it again, and does not throw.
   Time flush(Time now);
 
-  // For `abort_all`, the table and the totals. Call `flush` after the first, and before the others.
+  // The program has ended. From now on `flush` only delivers what it wrote, and ends its connections.
+  void begin_to_drain();
+  bool is_drained() const;  // As of the last `flush`.
+
+  // For aborts, the table and the totals. Call `flush` after the first, and before the others.
   tcp::Stack& stack() { return stack_; }
 
  private:
@@ -45,14 +49,14 @@ class Network final : tcp::Listener {
 
   Answer consider(const tcp::Ends& ends) override;
   tcp::User* accept(tcp::Connection& connection) override;
-  void lost(const tcp::Loss& loss) override { loss_ = loss; }
-  void gone(const tcp::Ends& ends) override { device_.ended(ends, std::exchange(loss_, {})); }
+  void lost(const tcp::Ends& ends, size_t unacknowledged) override { device_.lost(ends, unacknowledged, 0); }
+  void gone(const tcp::Ends& ends) override { device_.ended(ends); }
 
   Links::node_type make_link(tcp::Endpoint remote);
   void work(LinkList& starved);
 
   uint32_t address_ = 0;
-  tcp::Loss loss_;
+  bool is_draining_ = false;
   Device& device_;
   tcp::Stack stack_;
   LinkList stirred_;

@@ -1,0 +1,181 @@
+#include "kernel/sockets/network/outside.h"
+
+#include <sys/syscall.h>
+
+#include "kernel/clocks.h"
+#include "kernel/sockets/datagrams.h"
+#include "kernel/sockets/network/network.h"
+#include "kernel/threads.h"
+#include "protocol/network/guest_notes.h"
+
+namespace keel::kernel::outside {
+namespace {
+
+namespace notes = network::guest_notes;
+using vm::KernelCall;
+
+constexpr int64_t kFlushAfter = 200 * kMicrosecond;
+constexpr size_t kMostAtOnce = 1024;              // Packets. Then timers have their turn.
+constexpr size_t kShareForBuffers = 8;            // Of the VM's memory.
+constexpr uint32_t kFirstOfTunnels = 0xf0000000;  // See protocol/network/ipv4.h.
+
+// How long a drain waits while no byte is acknowledged. These decide only when it gives up: the holder is
+// told of every byte that is lost then.
+constexpr int64_t kPatienceForBytes = 30 * kSecond;
+constexpr int64_t kPatienceForFins = kSecond;
+constexpr int64_t kTimeAfterKill = kSecond;  // In all. The holder waits for two.
+
+Time time_now() { return Time(Duration(now())); }
+int64_t deadline_of(Time time) { return time == Time::max() ? kNever : time.time_since_epoch().count(); }
+
+vm::Span span_of(std::string_view bytes) { return {as_word(bytes.data()), bytes.size()}; }
+
+template <class Note>
+void tell_holder(const Note& note, std::string_view rest = {}) {
+  const std::array spans{span_of(notes::bytes_of(note)), span_of(rest)};
+  call_runner(KernelCall::send_packet, spans.data(), rest.empty() ? 1 : 2);
+}
+
+tcp::Settings make_settings() {
+  tcp::Settings settings{.unrouted_from = kFirstOfTunnels};
+  forward(SYS_getrandom, &settings.secret, sizeof settings.secret, 0);
+  settings.budget = std::min<size_t>(settings.budget, keel_memory_size() / kShareForBuffers);
+  return settings;
+}
+
+// A VM with no rules never has one of these.
+class Adapter final : Network::Device {
+ public:
+  Adapter() : network(make_settings(), *this) {}
+
+  int64_t flush() {
+    is_flush_due_ = true;  // So that the flush's own work sets no timer.
+    const int64_t deadline = deadline_of(network.flush(time_now()));
+    is_flush_due_ = false;
+    timer_.set(deadline);
+    return deadline;
+  }
+  void flush_if_due() {
+    if (is_flush_due_) flush();
+  }
+
+  Network network;
+  std::array<char, tcp::kLargestPacket> record;
+
+ private:
+  void send(const tcp::Packet& packet) override {
+    std::array<vm::Span, 1 + tcp::Pieces::static_capacity> spans{span_of(packet.headers())};
+    static_assert(spans.size() <= vm::kMostSpans);
+    const auto* end = std::ranges::transform(packet.payload(), spans.begin() + 1, span_of).out;
+    call_runner(KernelCall::send_packet, spans.data(), end - spans.begin());
+  }
+  void flush_soon() override {
+    if (!std::exchange(is_flush_due_, true)) timer_.set(std::min(timer_.deadline(), now() + kFlushAfter));
+  }
+  void ended(const tcp::Ends& ends) override {
+    tell_holder(
+        notes::Ended{.port = ends.local.port, .peer = ends.remote.address, .peer_port = ends.remote.port});
+  }
+  void lost(const tcp::Ends& ends, size_t unacknowledged, size_t unread) override {
+    tell_holder(notes::Lost{.port = ends.local.port,
+                            .peer = ends.remote.address,
+                            .peer_port = ends.remote.port,
+                            .unacknowledged = static_cast<uint32_t>(unacknowledged),
+                            .unread = static_cast<uint32_t>(unread)});
+  }
+
+  Timer timer_{[this] { flush(); }};
+  bool is_flush_due_ = false;
+};
+
+uint32_t own_address = 0;
+Adapter* adapter = nullptr;  // It is never destroyed.
+
+// If there is no memory for the adapter, the next use of the network tries again.
+void note_resumed(uint32_t address, Time time) {
+  own_address = address;
+  if (adapter == nullptr && address != 0) adapter = new Adapter;
+  if (adapter != nullptr) adapter->network.resume(address, time);
+}
+
+void take(std::string_view record, Time time) try {
+  if (const auto resumed = notes::read<notes::Resumed>(record)) {
+    note_resumed(resumed->address, time);
+  } else if (const auto lookup = notes::read<notes::Lookup>(record)) {
+    if (auto* socket = static_cast<DatagramSocket*>(find_datagram_socket(lookup->port)))
+      socket->take_dns_response(record.substr(sizeof *lookup));
+  } else if (adapter != nullptr) {
+    adapter->network.receive(record, time);
+  } else {
+    note_resumed(own_address, time);
+  }
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): any record may be lost.
+}
+
+// False if there is none.
+bool take_one(Time time) {
+  std::array<char, sizeof(notes::Resumed)> small;
+  const std::span<char> room = adapter != nullptr ? std::span<char>(adapter->record) : small;
+  const int64_t size = call_runner(KernelCall::take_packet, room.data(), room.size());
+  if (size > 0) take({room.data(), static_cast<size_t>(size)}, time);
+  return size > 0;
+}
+
+void take_packets() {
+  const Time time = time_now();
+  for (size_t count = 0; count < kMostAtOnce && take_one(time);) ++count;
+}
+
+// No other timer runs, and no thread, so nothing of the program's can happen any more.
+void drain() {
+  if (adapter == nullptr) return;
+  Network& network = adapter->network;
+  const tcp::Totals& totals = network.stack().totals();
+  adapter->flush();  // What the program has closed or aborted takes its course.
+  network.begin_to_drain();
+  size_t left = SIZE_MAX;
+  int64_t progress_at = 0;
+  int64_t kill_ends = kNever;
+  for (int64_t next = adapter->flush(); !network.is_drained(); next = adapter->flush()) {
+    if (std::exchange(left, totals.unacknowledged) > totals.unacknowledged) progress_at = now();
+    if (host_has_sent_kill) kill_ends = std::min(kill_ends, now() + kTimeAfterKill);
+    const int64_t gives_up =
+        std::min(kill_ends, progress_at + (left > 0 ? kPatienceForBytes : kPatienceForFins));
+    if (now() >= gives_up) {
+      network.stack().abort_unacknowledged();
+      continue;
+    }
+    call_runner(KernelCall::idle, std::min(next, gives_up), vm::kPackets);
+    take_packets();
+  }
+  tell_holder(notes::Drained{});
+}
+
+// The holder's first note is there before the guest runs, so the program never finds the network missing.
+void start() {
+  packet_watcher = take_packets;
+  before_idling = [] {
+    if (adapter != nullptr) adapter->flush_if_due();
+  };
+  drain_connections = drain;
+  take_one(time_now());
+}
+
+const AtStart kAtStart(start);
+
+}  // namespace
+
+bool is_reachable() { return own_address != 0; }
+
+bool has(const Address& address) {
+  return address.ipv4 && address.host >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET && address.host != own_address;
+}
+
+int64_t connect(Socket& socket, const Address& remote) {
+  if (adapter == nullptr) note_resumed(own_address, time_now());
+  return adapter != nullptr ? adapter->network.connect(socket, remote, time_now()) : -ENETUNREACH;
+}
+
+void ask_for_name(uint16_t port, std::string_view query) { tell_holder(notes::Lookup{.port = port}, query); }
+
+}  // namespace keel::kernel::outside
