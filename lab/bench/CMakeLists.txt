@@ -1,7 +1,7 @@
 # Reads workloads and judges histories. It needs no cluster.
 keel_library(keel_judge
   SOURCES chains.cc checks.cc conditions.cc connections.cc fault_file.cc history.cc latency.cc placements.cc recovery.cc
-          report.cc report_text.cc schedule.cc workload.cc
+          records.cc report.cc report_text.cc schedule.cc workload.cc
   DEPS keel_config keel_load nlohmann_json::nlohmann_json)
 
 keel_library(keel_bench

@@ -1,10 +1,12 @@
 // keel bench and keel check.
 
 #include <csignal>
+#include <iostream>
 
 #include "bench/chaos.h"
 #include "bench/etcd_puts.h"
 #include "bench/floor.h"
+#include "bench/records.h"
 #include "bench/report.h"
 #include "bench/run.h"
 #include "bench/workspace.h"
@@ -40,6 +42,7 @@ struct CheckOptions {
   std::string faults;
   std::string timeline;
   bool series = false;
+  bool records = false;
 };
 
 Result<Workload> choose_workload(const BenchOptions& options) {
@@ -156,6 +159,10 @@ Result<> check_command(Cli& cli, const CheckOptions& options) {
     const Result<> used = use_outside_faults(*history, options.faults);
     if (!used) return fail(Errc::invalid, "{}", used.error().message);
   }
+  if (options.records) {
+    write_records(*history, std::cout);
+    return {};
+  }
   if (options.timeline.empty()) {
     print_verdict(cli, *history, options.series);
     return {};
@@ -205,6 +212,8 @@ void add_bench_commands(Cli& cli) {
   judge.add_option("--timeline", check->timeline, "List the faults and events instead")
       ->type_name("CLASS/N|all");
   judge.add_flag("--series", check->series, kSeriesHelp);
+  judge.add_flag("--records", check->records, "Print each fault, event and instruction as JSON instead")
+      ->excludes("--timeline");
 }
 
 }  // namespace keel::cli

@@ -1,0 +1,13 @@
+// A history as lines of JSON, for questions that the report does not answer.
+#pragma once
+
+#include <ostream>
+
+#include "bench/history.h"
+
+namespace keel::bench {
+
+// The run comes first, and then its faults, events and instructions. docs/internals/bench.md has the fields.
+void write_records(const History& history, std::ostream& out);
+
+}  // namespace keel::bench
