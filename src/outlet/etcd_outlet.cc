@@ -15,8 +15,8 @@ constexpr Duration kBatchDeadline = 2s;  // The transaction that is then under w
 
 // What outlasts a stream's token.
 struct StreamMemory {
-  uint64_t dropped = 0;       // See Run.
-  size_t width = Run::kMost;  // The most requests in the next run.
+  uint64_t dropped = 0;           // See SwapRun.
+  size_t width = SwapRun::kMost;  // The most requests in the next run.
 };
 
 // The batches of one stream and token. One transaction is under way at a time, and takes all that it can.
@@ -56,8 +56,8 @@ class BatchQueue {
   };
 
   // An etcd transaction cannot write a key twice, so a run ends before a repeated one.
-  Run next_run() {
-    Run run{.first = waiting_.front().next(), .dropped = memory_.dropped};
+  SwapRun next_run() {
+    SwapRun run{.first = waiting_.front().next(), .dropped = memory_.dropped};
     if (contested_ && contested_->first == run.first) run.read_at = contested_->read_at;
     for (Waiting& waiting : waiting_) {
       if (waiting.next() != run.first + run.requests.size()) break;
@@ -79,7 +79,7 @@ class BatchQueue {
   void step() {
     if (waiting_.empty()) return std::function<void()>{drained_}();
     busy_ = true;
-    Run run = next_run();
+    SwapRun run = next_run();
     etcd::TxnRequest txn = stream_.decide(run);
     client_.run(std::move(txn), nullptr, [this, run = std::move(run)](const auto& response) {
       busy_ = false;
@@ -87,13 +87,13 @@ class BatchQueue {
     });
   }
 
-  void take(const Run& run, Result<RunResult> result) {
+  void take(const SwapRun& run, Result<RunResult> result) {
     // A guess that was right a moment ago is now wrong: others are changing these keys. A shorter run is
     // more likely to get through. So it is after a failure, which may be that the keys hold more than one
     // answer can carry.
     const bool shorten = !result || (!result->values.empty() && !values_.empty());
     memory_.width =
-        std::clamp<size_t>(shorten ? (run.requests.size() + 1) / 2 : memory_.width + 1, 1, Run::kMost);
+        std::clamp<size_t>(shorten ? (run.requests.size() + 1) / 2 : memory_.width + 1, 1, SwapRun::kMost);
     contested_.reset();
     if (result && shorten) contested_ = {run.first, result->read_at};
     if (!result) return finish([&](const Waiting&) { return result.error(); }, {});

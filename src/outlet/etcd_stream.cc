@@ -36,12 +36,12 @@ Guess guess_from(const etcd::RangeResponse& found) {
   return {too_large_value(), found.kvs(0).mod_revision()};
 }
 
-Outcome outcome_of(const Run& run, size_t index) {
+Outcome outcome_of(const SwapRun& run, size_t index) {
   const bool swapped = run.guesses[index].value == run.requests[index].expected;
   return {run.first + index, swapped, swapped ? std::nullopt : run.guesses[index].value};
 }
 
-uint64_t last_dropped(const Run& run) { return std::min(run.settled, run.first - 1); }
+uint64_t last_dropped(const SwapRun& run) { return std::min(run.settled, run.first - 1); }
 
 std::string text_of(const Outcome& outcome) {
   if (outcome.too_large()) return std::string(kTooLarge);
@@ -96,7 +96,7 @@ Result<Opened> EtcdStream::opened(const etcd::TxnResponse& response) const {
   });
 }
 
-etcd::TxnRequest EtcdStream::decide(const Run& run) const {
+etcd::TxnRequest EtcdStream::decide(const SwapRun& run) const {
   etcd::TxnRequest txn;
   const uint64_t end = run.first + run.requests.size();
   require_value(txn, token_key_, token_);
@@ -130,7 +130,7 @@ etcd::TxnRequest EtcdStream::decide(const Run& run) const {
   return txn;
 }
 
-Result<RunResult> EtcdStream::decided(const Run& run, const etcd::TxnResponse& response) const {
+Result<RunResult> EtcdStream::decided(const SwapRun& run, const etcd::TxnResponse& response) const {
   RunResult result;
   if (response.succeeded()) {
     for (size_t i = 0; i < run.requests.size(); ++i) result.outcomes.push_back(outcome_of(run, i));

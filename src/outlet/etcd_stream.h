@@ -18,7 +18,7 @@ struct Guess {
 // Consecutive requests, each to a different key, that one transaction decides. etcd cannot copy what a key
 // holds into an outcome. So the outcomes are worked out here from a guess at each key, and the transaction
 // writes them only if every guess is right.
-struct Run {
+struct SwapRun {
   // Each takes a write of its key and of its outcome, out of a transaction's 128 operations.
   static constexpr size_t kMost = 60;
 
@@ -51,8 +51,8 @@ class EtcdStream {
   etcd::TxnRequest open() const;
   Result<Opened> opened(const etcd::TxnResponse& response) const;
 
-  etcd::TxnRequest decide(const Run& run) const;
-  Result<RunResult> decided(const Run& run, const etcd::TxnResponse& response) const;
+  etcd::TxnRequest decide(const SwapRun& run) const;
+  Result<RunResult> decided(const SwapRun& run, const etcd::TxnResponse& response) const;
 
   // Changes nothing, and gives the outcomes that were unsettled at that revision. 0 stands for the latest.
   etcd::TxnRequest look(uint64_t first, size_t count, int64_t revision) const;

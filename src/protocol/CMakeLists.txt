@@ -44,43 +44,47 @@ keel_library(keel_protocol
     flow/link.cc
     flow/path.cc
     flow/window.cc
+    holder/accounts.cc
+    holder/admission.cc
     holder/clean_end.cc
     holder/deletion.cc
+    holder/file_copies.cc
     holder/group.cc
     holder/group_lease.cc
     holder/group_seating.cc
+    holder/guest.cc
     holder/health.cc
     holder/holder.cc
     holder/holder_leaving.cc
     holder/import.cc
+    holder/installer.cc
+    holder/lifecycle.cc
+    holder/lifecycle_requests.cc
     holder/loans.cc
     holder/lobby.cc
     holder/membership.cc
+    holder/output_commit.cc
     holder/overtaking.cc
     holder/pacer.cc
     holder/places.cc
     holder/primary.cc
-    holder/primary_admission.cc
-    holder/primary_calls.cc
-    holder/primary_console.cc
-    holder/primary_copies.cc
-    holder/primary_debts.cc
-    holder/primary_ending.cc
+    holder/primary_epochs.cc
     holder/primary_import.cc
-    holder/primary_machine.cc
-    holder/primary_programs.cc
-    holder/primary_restart.cc
-    holder/primary_rollout.cc
-    holder/primary_tables.cc
+    holder/primary_requests.cc
+    holder/primary_status.cc
     holder/program_trial.cc
+    holder/reception.cc
+    holder/reception_operators.cc
     holder/recruiter.cc
     holder/request_words.cc
     holder/restart.cc
     holder/restart_ending.cc
     holder/restart_starting.cc
     holder/restart_turns.cc
+    holder/run.cc
     holder/succession.cc
     holder/takeover.cc
+    holder/tenure.cc
     holder/unrecorded.cc
     holder/warmup.cc
     lease/length.cc

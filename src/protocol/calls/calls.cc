@@ -106,6 +106,14 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
   });
 }
 
+bool Calls::take(Epoch& epoch, Secrets& /*secrets*/) {
+  bool has_paid = false;
+  for (GuestCall& call : epoch.calls) {
+    if (call.ticket != kernel_notes::kTicket && hear(std::move(call))) has_paid = true;
+  }
+  return has_paid;
+}
+
 bool Calls::hear(GuestCall news) {
   if (news.step == CallStep::made) return made(std::move(news));
   if (news.step == CallStep::wants) {
@@ -309,7 +317,12 @@ void Calls::deliver(const Call& call, const Caller& caller, uint32_t status, con
   for (CallAnswer& piece : in_pieces(whole)) hooks_.deliver(std::move(piece));
 }
 
-void Calls::taken(const CallAnswer& answer) {
+void Calls::taken(const GuestInput& input) {
+  const auto* answer = std::get_if<CallAnswer>(&input);
+  if (answer != nullptr && answer->ticket != kernel_notes::kTicket) answer_taken(*answer);
+}
+
+void Calls::answer_taken(const CallAnswer& answer) {
   note_piece_taken(answer);
   const Call* known = answer.is_last() ? book_.with_ticket(answer.ticket) : nullptr;
   if (known == nullptr) return;

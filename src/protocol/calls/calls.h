@@ -25,6 +25,7 @@
 #include "protocol/calls/vm_calls.h"
 #include "protocol/calls/wait_graph.h"
 #include "protocol/devices/debts.h"
+#include "protocol/devices/device.h"
 
 namespace keel {
 
@@ -40,7 +41,7 @@ struct PendingCalls {
   bool awaited = false;  // The present program has called it, and it is silent.
 };
 
-class Calls {
+class Calls final : public Device {
  public:
   struct Hooks {
     std::function<void(CallAnswer)> deliver;
@@ -52,29 +53,27 @@ class Calls {
   // `record` follows the holder's.
   Calls(Context& context, const VmRecord& record, Journal& journal, PageCache& cache, Debts& debts,
         Hooks hooks);
-  ~Calls();
+  ~Calls() override;
 
   // calls.cc: the guest's side. None of these cuts a checkpoint.
   void resume();  // Takes up the state as it is.
   // Likewise, for a state that may lack some of what was done: after a forced recovery, or for a copy.
   void resume_after_loss(bool is_copy);
-  // Whether a guest that has taken the first of `untaken` may have made these calls.
-  bool plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const;
-  void taken(const CallAnswer& answer);
-  bool hear(GuestCall news);  // True if that is a request which is a payment, whatever becomes of it.
-  void program_ended();
+  bool plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const override;
+  void taken(const GuestInput& input) override;
+  bool take(Epoch& epoch, Secrets& secrets) override;
+  void program_ended() override;
   std::optional<CallOutcome> outcome_of(uint64_t debt) const;
 
   // calls_keys.cc
   void
   read_pages();  // Goes on with all that waits for pages. The cache then wants a supply, if any still does.
-  void record() { pages_->record(); }  // Before each checkpoint.
+  std::string record(CheckpointNumber number) override;
 
   // calls_sending.cc
-  // What to do once all that is recorded by now has been committed, if anything.
-  std::function<void()> release();
-  void pump(Time lease_deadline);
-  void tick(bool guest_runs);
+  std::function<void()> release() override;
+  void pump(Time lease_deadline) override;
+  void tick(bool guest_runs) override;
 
   // calls_reports.cc
   void hand_over();  // It sends no more.
@@ -103,9 +102,9 @@ class Calls {
   bool cannot_reach(const std::string& outlet) const;
   size_t stuck_at(
       const std::string& outlet) const;  // Those that are awaited, and whose attempts have failed.
-  std::map<std::string, PendingCalls> pending() const;  // By outlet.
-  std::string trouble() const;                          // Why some call waits, if any does.
-  void describe(VmStatus& status) const;
+  void add_pending(std::vector<PendingOutput>& all) const override;
+  std::string trouble() const override;
+  void describe(VmStatus& status) const override;
   CallList list() const;
   const Call* in_doubt(CallId id) const;
   Result<> resolve(CallId id, Resolution resolution);
@@ -175,6 +174,8 @@ class Calls {
 
   // calls.cc
   const CallTerms& terms_of(const std::string& outlet) const;
+  bool hear(GuestCall news);  // True if that is a request which is a payment, whatever becomes of it.
+  void answer_taken(const CallAnswer& answer);
   void hear_of_reading(Call call, CallStep step);
   bool made(GuestCall news);
   CallKind classify(const Call& call, const CallRequest& request, bool has_key) const;
@@ -272,6 +273,7 @@ class Calls {
   void end_with(const Call& call, CallError error, std::string_view what_callee_did);
 
   // calls_doubts.cc
+  std::map<std::string, PendingCalls> pending() const;  // By outlet.
   std::string what_happened(const Call& call) const;
   bool is_stuck(const Call& call) const;
   void doubt(Call call, const std::string& why, CallError error = CallError::in_doubt);

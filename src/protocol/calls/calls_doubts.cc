@@ -140,6 +140,14 @@ std::map<std::string, PendingCalls> Calls::pending() const {
   return all;
 }
 
+void Calls::add_pending(std::vector<PendingOutput>& all) const {
+  for (const auto& [outlet, calls] : pending())
+    all.push_back({.outlet = outlet,
+                   .open_calls = calls.open,
+                   .calls_in_doubt = calls.in_doubt,
+                   .awaited = calls.awaited});
+}
+
 std::string Calls::trouble() const {
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);

@@ -198,6 +198,11 @@ void Calls::deliver_stored(const Call& call, const Caller& caller) {
   deliver(call, caller, call.status, Bytes(std::string(book_.response(call.id))));
 }
 
+std::string Calls::record(CheckpointNumber /*number*/) {
+  pages_->record();
+  return {};
+}
+
 void Calls::read_pages() {
   if (handed_over_ || journal_.state().import.open) return;
   cache_.attempt([this] { pages_->keep_up(book_); });

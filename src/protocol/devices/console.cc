@@ -32,7 +32,7 @@ ConsoleNotes notes_in(const Journal& journal) {
   return read_note<ConsoleNotes>(journal.state(), extension::kConsoleNotes);
 }
 
-void record(Journal& journal, const ConsoleNotes& notes) {
+void record_notes(Journal& journal, const ConsoleNotes& notes) {
   journal.record(as_note(extension::kConsoleNotes, "", notes));
 }
 
@@ -63,7 +63,7 @@ void Console::print(std::string_view text, const Secrets& secrets, bool last) {
   const Secrets::Unfinished before = notes.unfinished;
   // A holder of 0.4.0 would not print what has waited.
   keep(secrets.hide_next(notes.unfinished, text, last || !has_offsets()));
-  if (notes.unfinished != before) record(journal_, notes);
+  if (notes.unfinished != before) record_notes(journal_, notes);
 }
 
 void Console::keep(std::string text) {
@@ -88,16 +88,21 @@ void Console::keep(std::string text) {
 void Console::begin_series(Generation generation) {
   ConsoleNotes notes = notes_in(journal_);
   notes.series.push_back({generation.value, end()});
-  record(journal_, notes);
+  record_notes(journal_, notes);
 }
 
 void Console::note_filed(ConsoleCursor cursor) { filed_ = surviving(notes_in(journal_), cursor); }
 
-std::string Console::take_changes() {
+bool Console::take(Epoch& epoch, Secrets& secrets) {
+  print(epoch.console, secrets, epoch.exit.has_value());
+  return false;
+}
+
+std::string Console::record(CheckpointNumber /*number*/) {
   if (filed_) {
     ConsoleNotes notes = notes_in(journal_);
     notes.filed = std::max(notes.filed, *std::exchange(filed_, std::nullopt));
-    record(journal_, notes);
+    record_notes(journal_, notes);
   }
   return std::exchange(changes_, {});
 }

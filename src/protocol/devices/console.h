@@ -3,6 +3,7 @@
 // only for whoever asks. Below the seventh level there is no ring, and offsets mean nothing.
 #pragma once
 
+#include "protocol/devices/device.h"
 #include "protocol/devices/secrets.h"
 
 namespace keel {
@@ -44,7 +45,7 @@ struct ConsoleEnd {
   bool operator==(const ConsoleEnd&) const = default;
 };
 
-class Console {
+class Console final : public Device {
  public:
   static constexpr size_t kMostAtOnce = 1 * MiB;
 
@@ -62,8 +63,9 @@ class Console {
   void begin_series(Generation generation);
   // Hosts' files need nothing before this again. It causes no checkpoint, and goes with the next.
   void note_filed(ConsoleCursor cursor);
-  // For each checkpoint, before the journal's changes are taken.
-  std::string take_changes();
+
+  bool take(Epoch& epoch, Secrets& secrets) override;
+  std::string record(CheckpointNumber number) override;
 
   uint64_t end() const;
   Reading read(const ConsoleQuery& query) const;

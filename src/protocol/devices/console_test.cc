@@ -20,7 +20,7 @@ class ConsoleTest : public testing::Test {
   }
 
   void cut() {
-    image.apply(console->take_changes());
+    image.apply(console->record(0));
     image.apply(journal.take_changes().view());
   }
 

@@ -31,15 +31,11 @@ void InboxTables::keep_up() {
   });
 }
 
-Bytes InboxTables::take_changes(CheckpointNumber number) {
+std::string InboxTables::take_changes(CheckpointNumber number) {
   if (paged_) paged_->record();
   keys_->record();
   awaited_->record();
-  std::string changes = pages_.take_changes(number);
-  Bytes of_journal = journal_.take_changes();
-  if (changes.empty()) return of_journal;
-  changes += of_journal.view();
-  return Bytes(std::move(changes));
+  return pages_.take_changes(number);
 }
 
 bool has_sound_tables(const DeviceState& state, ImageSizes sizes) {

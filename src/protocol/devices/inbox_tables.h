@@ -31,8 +31,8 @@ class InboxTables {
   bool move_clients_to_pages();
 
   void keep_up();  // A bounded step of what is due. The cache then wants a supply, if more is.
-  // The state image's changes for this checkpoint: the journal's and the tables'.
-  Bytes take_changes(CheckpointNumber number);
+  // The changes to all the cache's pages for this checkpoint. It comes before the journal's are taken.
+  std::string take_changes(CheckpointNumber number);
 
  private:
   Journal& journal_;

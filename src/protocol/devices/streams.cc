@@ -5,8 +5,14 @@
 
 namespace keel {
 
-Streams::Streams(Context& context, const Replica& local, Generation generation, Journal& journal, Hooks hooks)
-    : context_(context), local_(local), generation_(generation), journal_(journal), hooks_(std::move(hooks)) {
+Streams::Streams(Context& context, const Replica& local, Generation generation, Journal& journal,
+                 Debts& debts, Hooks hooks)
+    : context_(context),
+      local_(local),
+      generation_(generation),
+      journal_(journal),
+      debts_(debts),
+      hooks_(std::move(hooks)) {
   update_in_use();
   release()();
 }
@@ -65,7 +71,7 @@ void Streams::change_program(const Program& program, std::deque<GuestInput>& unt
 }
 
 void Streams::answered(const std::string& outlet, Outcome outcome) {
-  hooks_.decided(outlet, outcome);
+  debts_.decided(outlet, outcome);
   const OutletNames& outlets = state().outlets;
   const size_t place = std::ranges::find(outlets, outlet) - outlets.begin();
   if (place == outlets.size()) {  // The program that made the swap is gone, and so is its outlet.
@@ -110,10 +116,17 @@ bool Streams::plausible(const Epoch& epoch, const std::deque<GuestInput>& untake
   });
 }
 
-void Streams::taken(const Outcome& outcome) {
-  const auto [place, number] = SwapId::unpack(outcome.number);
-  ties::note_outcome(journal_, state().outlets[place], number, outcome.swapped);
+void Streams::taken(const GuestInput& input) {
+  const auto* outcome = std::get_if<Outcome>(&input);
+  if (outcome == nullptr) return;
+  const auto [place, number] = SwapId::unpack(outcome->number);
+  ties::note_outcome(journal_, state().outlets[place], number, outcome->swapped);
   journal_.record(device::OnOutlet{state().outlets[place], device::Learned{number}});
+}
+
+bool Streams::take(Epoch& epoch, Secrets& /*secrets*/) {
+  for (GuestSwap& swap : epoch.swaps) issued(std::move(swap));
+  return !epoch.swaps.empty();
 }
 
 void Streams::issued(GuestSwap swap) {
@@ -153,6 +166,15 @@ uint64_t Streams::unanswered(const std::string& outlet) const {
   const StreamState& stream = state().stream(outlet);
   return stream.issued() -
          std::min(stream.issued(), std::max(stream.answered(), streams_.at(outlet).answered()));
+}
+
+void Streams::add_pending(std::vector<PendingOutput>& all) const {
+  for (const std::string& outlet : in_use_) {
+    if (const uint64_t open = unanswered(outlet); open > 0)
+      all.push_back({.outlet = outlet,
+                     .open_swaps = open,
+                     .awaited = debts_.has_open_swaps_at(outlet) && held_up(outlet)});
+  }
 }
 
 std::string Streams::trouble() const {

@@ -1,23 +1,24 @@
 // A primary's streams, one for each outlet. None waits for another, except after a forced recovery.
 #pragma once
 
+#include "protocol/devices/debts.h"
+#include "protocol/devices/device.h"
 #include "protocol/devices/stream.h"
 #include "protocol/state/journal.h"
-#include "protocol/wire/status.h"
 
 namespace keel {
 
-class Streams {
+class Streams final : public Device {
  public:
   struct Hooks {
     std::function<void(Outcome)> deliver;  // As the program numbers its swaps.
-    std::function<void(const std::string& outlet, const Outcome&)> decided;  // Whichever program made it.
     std::function<void()> cut;
     std::function<void(std::string)> halt;
   };
 
   // All of `journal` is committed when this is called.
-  Streams(Context& context, const Replica& local, Generation generation, Journal& journal, Hooks hooks);
+  Streams(Context& context, const Replica& local, Generation generation, Journal& journal, Debts& debts,
+          Hooks hooks);
 
   // Records that the log was recovered by force. In doubt, even its own open swaps may not be the VM's.
   void salvaged(bool in_doubt);
@@ -30,34 +31,35 @@ class Streams {
   std::vector<SwapNumbers> numbers(const OutletNames& outlets) const;
   // Empty unless the state image could not hold its swaps, beside those that are open already.
   std::string why_no_room(const OutletNames& outlets) const;
-  // Whether a guest that has taken the first of `untaken` may have issued these swaps.
-  bool plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const;
-  void taken(const Outcome& outcome);
-  void issued(GuestSwap swap);
 
-  // What to do once all that is recorded by now has been committed.
-  std::function<void()> release();
-  void pump(Time lease_deadline);
+  bool plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const override;
+  void taken(const GuestInput& input) override;
+  bool take(Epoch& epoch, Secrets& secrets) override;
+  std::function<void()> release() override;
+  void pump(Time lease_deadline) override;
   void fence_earlier();
 
   const OutletNames& in_use() const { return in_use_; }
   OutletNames fenced() const;
-  uint64_t unanswered(const std::string& outlet) const;
   bool in_trouble(const std::string& outlet) const { return !streams_.at(outlet).trouble().empty(); }
   bool held_up(const std::string& outlet) const { return streams_.at(outlet).held_up(); }
-  std::string trouble() const;  // Why some output waits, if any does.
-  void describe(VmStatus& status) const;
+  void add_pending(std::vector<PendingOutput>& all) const override;
+  std::string trouble() const override;
+  void describe(VmStatus& status) const override;
 
  private:
   const DeviceState& state() const { return journal_.state(); }
   void update_in_use();
   void answered(const std::string& outlet, Outcome outcome);
   void lift_ceilings();
+  void issued(GuestSwap swap);
+  uint64_t unanswered(const std::string& outlet) const;
 
   Context& context_;
   const Replica& local_;
   const Generation generation_;
   Journal& journal_;
+  Debts& debts_;
   Hooks hooks_;
   OutletNames in_use_;
   std::map<std::string, Stream>

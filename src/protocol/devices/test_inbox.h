@@ -123,7 +123,10 @@ class TestInbox {
     inbox->tables().keys().grow_to(image.sizes);
   }
 
-  void cut() { image.apply(inbox->tables().take_changes(++checkpoints).view()); }
+  void cut() {
+    std::string changes = inbox->tables().take_changes(++checkpoints);
+    image.apply(changes.append(journal.take_changes().view()));
+  }
 
   void read(const std::function<void()>& reads) {
     while (!inbox->attempt(reads)) supply();

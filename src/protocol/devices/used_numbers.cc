@@ -32,6 +32,16 @@ void UsedNumbers::forget_all() {
   if (is_in_use()) set({table_.end()});
 }
 
+bool UsedNumbers::take(Epoch& epoch, Secrets& /*secrets*/) {
+  for (const GuestCall& call : epoch.calls) hear(call);
+  return false;
+}
+
+std::string UsedNumbers::record(CheckpointNumber /*number*/) {
+  table_.record();
+  return {};
+}
+
 void UsedNumbers::hear(const GuestCall& call) {
   if (call.ticket != kernel_notes::kTicket) return;
   const auto [kind, number, detail] = kernel_notes::note_in(call);

@@ -6,12 +6,13 @@
 
 #include <deque>
 
+#include "protocol/devices/device.h"
 #include "protocol/ports/kernel_notes.h"
 #include "protocol/state/table.h"
 
 namespace keel {
 
-class UsedNumbers {
+class UsedNumbers final : public Device {
  public:
   // Of the present program.
   struct Span {
@@ -22,11 +23,14 @@ class UsedNumbers {
   UsedNumbers(Journal& journal, PageCache& pages, std::function<uint64_t()> draw);
 
   void hear(const GuestCall& call);  // It may be a note of the kernel's.
-  void forget_all();                 // The program has ended.
+  void forget_all();
   bool is_in_use() const { return span_.has_gaps || table_.end() > std::max(span_.begin, table_.begin()); }
   // Goes on with all that waits for pages, and gives the answers that are ready.
   std::vector<CallAnswer> read_pages();
-  void record() { table_.record(); }  // Before each checkpoint.
+
+  bool take(Epoch& epoch, Secrets& secrets) override;
+  std::string record(CheckpointNumber number) override;
+  void program_ended() override { forget_all(); }
 
  private:
   struct Question {

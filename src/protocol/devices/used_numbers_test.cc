@@ -16,7 +16,7 @@ class UsedNumbersTest : public testing::Test, protected TestInbox {
   }
 
   void fail_over() {
-    numbers->record();
+    numbers->record(0);
     reload();
     open();
   }
@@ -51,7 +51,7 @@ TEST_F(UsedNumbersTest, ANewProgramMayUseThemAgain) {
     ASSERT_FALSE(is_used(19'999));
     ASSERT_TRUE(is_used(5));
   }
-  numbers->record();
+  numbers->record(0);
   const device::TableMarks marks = journal.state().tables.at(Table::Name::swap_numbers);
   EXPECT_LT(marks.end - marks.begin, 20);
 }

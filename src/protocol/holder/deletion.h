@@ -9,14 +9,9 @@
 // The times here only decide how long it tries.
 #pragma once
 
-#include "base/lifetime.h"
-#include "base/time.h"
-#include "protocol/holder/clean_end.h"
-#include "protocol/records/record.h"
+#include "protocol/holder/means.h"
 
 namespace keel {
-
-class Primary;
 
 class Deletion {
  public:
@@ -24,7 +19,8 @@ class Deletion {
   // As Node::change_goal, with `fences`.
   using ChangeGoal = std::function<void(Change, Callback<VmRecord>)>;
 
-  Deletion(Primary& primary, ChangeGoal change_goal);
+  // `should_run` says whether the guest would run but for this.
+  Deletion(const Means& means, ChangeGoal change_goal, std::function<bool()> should_run);
 
   void add(Change change, Callback<VmRecord> done);  // `change` gives the deleted goal, or else refuses.
   void advance(bool handing_over);
@@ -55,8 +51,12 @@ class Deletion {
   void undo();
   void refuse(const Error& error);
 
-  Primary& primary_;
+  Tenure& tenure_;
+  OutputCommit& output_;
+  Guest& guest_;
+  Accounts& accounts_;
   const ChangeGoal change_goal_;
+  const std::function<bool()> should_run_;
   const Time began_;
   Stage stage_ = Stage::finishing;
   std::vector<Request> requests_;

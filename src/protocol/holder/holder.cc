@@ -103,8 +103,7 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   }
   const bool asks = doubts_links || complaints_.has(Complaint::no_lease_store) ||
                     std::ranges::any_of(present.own.outlets, &OutletHealth::held_up);
-  // Its HTTP outlets are named before it asks about them. A host of 0.5.0 would try them all the time.
-  if (!asks && context_.level() < kEighthLevel) return;
+  // Its HTTP outlets are named before it asks about them.
   for (const auto& [host, follower] : group_.followers()) {
     heartbeats[host].check_outlet |= asks;
     if (primary_) add_missing(heartbeats[host].check_http_outlets, primary_->calls().outlets_in_use());

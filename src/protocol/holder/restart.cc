@@ -2,7 +2,7 @@
 #include "protocol/holder/restart.h"
 
 #include "protocol/calls/calls.h"
-#include "protocol/holder/primary.h"
+#include "protocol/devices/streams.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/releases/runs.h"
@@ -32,31 +32,31 @@ Result<> keeps_old_program(const std::string& why, Errc code) {
   return fail(code, reason::kKeepsOldProgram, "{}{}", kKeepsOldProgram, why);
 }
 
-Restart::Restart(Primary& primary, RestartRequest request, Release next, std::unique_ptr<Restart> earlier)
-    : Restart(primary, {.id = request.id,
-                        .next = std::move(next),
-                        .brings_files = !request.back && request.with.files,
-                        .sizes = *request.sizes,
-                        .finish_within = request.finish_within,
-                        .grace = request.grace,
-                        .spares_requests = request.spares_requests,
-                        .spares_swaps = request.spares_swaps,
-                        .kills = request.kills}) {
+Restart::Restart(const Means& means, RestartRequest request, Release next, std::unique_ptr<Restart> earlier)
+    : Restart(means, {.id = request.id,
+                      .next = std::move(next),
+                      .brings_files = !request.back && request.with.files,
+                      .sizes = *request.sizes,
+                      .finish_within = request.finish_within,
+                      .grace = request.grace,
+                      .spares_requests = request.spares_requests,
+                      .spares_swaps = request.spares_swaps,
+                      .kills = request.kills}) {
   earlier_ = std::move(earlier);
   probes_ = request.probes;
   if (!request.back) with_ = std::move(request.with);
 }
 
-Restart::Restart(Primary& primary, RestartProgress progress)
-    : primary_(primary),
+Restart::Restart(const Means& means, RestartProgress progress)
+    : means_(means),
       progress_(std::move(progress)),
       state_(first_state()),
       since_(now()),
       heard_outlet_(now()) {}
 
-Duration Restart::now() const { return primary_.leased_; }
-const DeviceState& Restart::devices() const { return primary_.journal_.state(); }
-bool Restart::vm_is_stopped() const { return !primary_.group_.record().goal.run || call_hold::in(devices()); }
+Duration Restart::now() const { return tenure_.leased_time.now(); }
+const DeviceState& Restart::devices() const { return tenure_.state(); }
+bool Restart::vm_is_stopped() const { return !tenure_.record().goal.run || call_hold::in(devices()); }
 
 bool Restart::pauses_old_program() const {
   const auto* state = std::get_if<Rehearsing>(&state_);
@@ -86,7 +86,7 @@ void Restart::advance() {
 void Restart::suspend(const Error& why) {
   if (is_over()) return;
   if (phase() < finishing) return give_up(tl::unexpected(why));
-  if (std::holds_alternative<TryingToEnd>(state_)) primary_.machine_.reset();
+  if (std::holds_alternative<TryingToEnd>(state_)) guest_.drop_run();
   become(first_state());
   // Callers follow a VM that moves.
   if (devices().halted.empty()) return;
@@ -129,9 +129,9 @@ void Restart::enter(RestartPhase phase, Bytes changes) {
   since_ = heard_outlet_ = now();
   wait_ = Wait::nothing;
   become(first_state());
-  if (phase == stopping && !devices().exit) primary_.debts_.note_ending(primary_.calls_->has_callers());
+  if (phase == stopping && !devices().exit) tenure_.debts.note_ending(means_.calls.has_callers());
   if (phase >= finishing) record_progress();
-  if (primary_.journal_.changed()) primary_.cut(std::move(changes));
+  if (tenure_.journal.changed()) output_.cut(std::move(changes));
 }
 
 // The earlier one has begun to end the old program, so it gives way only to one that will get as far.
@@ -152,26 +152,26 @@ bool Restart::replace_earlier() {
 }
 
 void Restart::record_progress() {
-  Journal& journal = primary_.journal_;
-  if (!has_releases(devices())) journal.record(as_event(primary_.releases()));
+  Journal& journal = tenure_.journal;
+  if (!has_releases(devices())) journal.record(as_event(releases_in(devices())));
   journal.record(as_event(std::optional(progress_)));
 }
 
 // `done` gets no error that another replica could mend.
 void Restart::load(const Release& release, ImageSizes sizes, Callback<Bytes> done) {
   // A guest that is running never lets the images catch up, but its release was on the shelf long before it.
-  if (work_.asked || (primary_.machine_ ? !primary_.local_.whole() : !primary_.images_ready())) return;
+  if (work_.asked || (guest_.runs() ? !tenure_.local.whole() : !tenure_.images_ready())) return;
   work_.asked = true;
-  primary_.context_.ports.machines.load_again(
-      primary_.local_.meta().vm, sizes, release.program, release.executable,
+  tenure_.context.ports.machines.load_again(
+      tenure_.meta().vm, sizes, release.program, release.executable,
       life_.guard([this, done = std::move(done)](const Result<Bytes>& image) {
         work_.asked = false;
         if (!image && image.error().code == Errc::corrupt) {
-          primary_.local_.mark_damaged(image.error().message);
+          tenure_.local.mark_damaged(image.error().message);
         } else {
           done(image);
         }
-        primary_.wake();
+        tenure_.wake();
       }));
 }
 
@@ -182,7 +182,7 @@ void Restart::step(Rehearsing& state) {
     return load(next, progress_.sizes, [this, &next](const Result<Bytes>& image) {
       if (!image) return refuse({Errc::conflict, image.error().message});
       // A release that was started with no rehearsal may have left a disk on which none can pass.
-      const bool rehearses = primary_.releases().current.value_or(next).up_after != Duration{};
+      const bool rehearses = releases_in(devices()).current.value_or(next).up_after != Duration{};
       with_ = {next.program, *image, rehearses ? next.up_after : Duration{}, next.start_within};
       if (probes_) with_->up_after = kDefaultUpAfter;  // Only 0 matters to a service.
       // So that even without a rehearsal of the program, the guest's data is compared before anything ends.
@@ -195,36 +195,36 @@ void Restart::step(Rehearsing& state) {
   if (stays_ended(devices(), next)) with_->up_after = {};
   if (with_->up_after == Duration{} && !with_->files) return enter(storing);
   if (work_.trial) {
-    const auto verdict = work_.trial->advance(now(), primary_.group_.lease_deadline(), {});
+    const auto verdict = work_.trial->advance(now(), tenure_.group.lease_deadline(), {});
     if (!verdict) return;
     if (probes_) return give_up(*verdict);
     if (*verdict) return enter(storing);
     if (!work_.trial->lost_its_disk() || state.pauses_old) return refuse(verdict->error());
     become(Rehearsing{.pauses_old = true});
   }
-  if ((pauses_old_program() && primary_.machine_) || std::exchange(work_.asked, true)) return;
-  primary_.snapshot_disk(life_.guard([this](const Result<std::shared_ptr<const DiskSnapshot>>& disk) {
+  if ((pauses_old_program() && guest_.runs()) || std::exchange(work_.asked, true)) return;
+  output_.snapshot_disk(life_.guard([this](const Result<std::shared_ptr<const DiskSnapshot>>& disk) {
     if (!disk) {
       refuse(disk.error());
-      return primary_.wake();
+      return tenure_.wake();
     }
     // After the disk, so that no time which is noted there lies ahead.
-    primary_.context_.ports.machines.read_clock(
-        primary_.local_.meta().vm, life_.guard([this, disk = *disk](const Result<GuestClock>& clock) {
+    tenure_.context.ports.machines.read_clock(
+        tenure_.meta().vm, life_.guard([this, disk = *disk](const Result<GuestClock>& clock) {
           clock ? begin_rehearsal(disk, *clock) : refuse(clock.error());
-          primary_.wake();
+          tenure_.wake();
         }));
   }));
 }
 
 void Restart::begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClock clock) {
   const Environment& environment = progress_.next.program.environment;
-  MachineStart start = primary_.machine_start(outlets_in(environment));
+  MachineStart start = guest_.describe_start(means_.streams.numbers(outlets_in(environment)));
   start.sizes = progress_.sizes;
   start.disk = std::move(disk);
   if (clock.wall_ns != 0) start.clock = clock;
-  work_.trial = std::make_unique<ProgramTrial>(primary_.context_, std::move(start), *with_,
-                                               Secrets(devices(), environment), primary_.wake_);
+  work_.trial = std::make_unique<ProgramTrial>(tenure_.context, std::move(start), *with_,
+                                               Secrets(devices(), environment), tenure_.on_wake);
   if (probes_) work_.trial->probe();
 }
 
@@ -234,7 +234,7 @@ void Restart::step(Storing& state) {
   const Bytes& file = with_->executable;
   if (file.empty()) return await_turn();
   if (!next.executable) {
-    Releases all = primary_.releases();
+    Releases all = releases_in(devices());
     for (const auto& release : {all.current, all.previous}) {
       if (!release || !release->executable || release->program.sha256 != next.program.sha256) continue;
       next.executable = release->executable;
@@ -245,48 +245,48 @@ void Restart::step(Storing& state) {
     while (std::ranges::count(all.in_use, place.slot, &shelf::Place::slot) > 0) ++place.slot;
     KEEL_ASSERT(place.valid());
     next.executable = all.in_use.emplace_back(place);
-    primary_.journal_.record(as_event(all));
-    primary_.cut(std::move(erased));
+    tenure_.journal.record(as_event(all));
+    output_.cut(std::move(erased));
   }
   if (state.pages >= next.executable->pages()) return await_turn();
-  const Room room = primary_.pacer_.room();
-  if (primary_.group_.committed() < state.last || room.bytes <= 0) return;
+  const Room room = output_.room();
+  if (tenure_.group.committed() < state.last || room.bytes <= 0) return;
   const auto pages = static_cast<uint32_t>(std::clamp(room.epoch_bytes, 256 * KiB, 1 * MiB) / kPageSize);
-  primary_.cut(shelf::write(*next.executable, file.view(), state.pages, pages));
+  output_.cut(shelf::write(*next.executable, file.view(), state.pages, pages));
   state.pages += pages;
-  state.last = primary_.group_.log().last().number;
+  state.last = tenure_.group.log().last().number;
 }
 
 // For a restart that has not touched the old program. Only the new one's own failure is final.
 void Restart::refuse(const Error& error) {
-  if (error.code == Errc::corrupt) primary_.local_.mark_damaged(error.message);
+  if (error.code == Errc::corrupt) tenure_.local.mark_damaged(error.message);
   if (probes_) return give_up(tl::unexpected(error));
-  primary_.local_.note(EventKind::restart_failed, primary_.generation(), first_sentence(error.message));
+  tenure_.note(EventKind::restart_failed, first_sentence(error.message));
   settle(keeps_old_program(error.message, error.code), error.code == Errc::conflict);
 }
 
 // Unless the result is final, a repeat begins the restart again.
 void Restart::settle(const Result<>& result, bool final) {
-  Journal& journal = primary_.journal_;
+  Journal& journal = tenure_.journal;
   if (final) journal.record(device::Restarted{id(), result ? "" : result.error().message});
   // A release that has been dropped may have had secrets.
   if (phase() >= staging) journal.forget_history();
   Bytes erased;
   if (phase() >= finishing) {
-    Releases all = primary_.releases();
+    Releases all = releases_in(devices());
     erased = tidy_shelf(all);
     journal.record(as_event(all));
     journal.record(as_event(std::optional<RestartProgress>()));
     runs::forget_unnamed(journal, all);
   }
-  if (journal.changed()) primary_.cut(std::move(erased));
+  if (journal.changed()) output_.cut(std::move(erased));
   become(Over{});
   answer_waiters(result);
 }
 
 void Restart::answer_waiters(const Result<>& result) {
   for (Callback<>& done : std::exchange(waiters_, {}))
-    primary_.after_commit([done = std::move(done), result] { done(result); });
+    output_.after_commit([done = std::move(done), result] { done(result); });
 }
 
 // For one that has recorded nothing.

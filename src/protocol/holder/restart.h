@@ -13,24 +13,17 @@
 
 #include <variant>
 
-#include "protocol/holder/clean_end.h"
+#include "protocol/holder/means.h"
 #include "protocol/holder/program_trial.h"
 #include "protocol/releases/releases.h"
 
 namespace keel {
-
-class Primary;
 
 Result<> keeps_old_program(const std::string& why, Errc code = Errc::conflict);
 
 inline constexpr std::string_view kHeldForDebts =
     "it does not start until the swaps that the program before it was owed are acknowledged; see `keel vm "
     "swaps`";
-
-inline constexpr std::string_view kTooEarlyToHold =
-    "outcomes of swaps are owed, and a host of 0.4.0 would not hold the next program back for them. "
-    "Acknowledge "
-    "them with `keel vm swaps`, or finish the upgrade with `keel host raise-level`, and then restart the VM";
 
 class Restart {
  public:
@@ -41,11 +34,11 @@ class Restart {
     program,          // The old program has outlasted its grace, and must not be killed.
     acknowledgement,  // The new program is loaded, and the old one ended with outcomes owed.
   };
-  enum class Guest : uint8_t { follows_goal, runs, rests };
+  enum class Wish : uint8_t { follows_goal, runs, rests };
 
   // `earlier` is one that waits. It goes on unless this one passes its rehearsal.
-  Restart(Primary& primary, RestartRequest request, Release next, std::unique_ptr<Restart> earlier);
-  Restart(Primary& primary, RestartProgress progress);  // One that another holder began.
+  Restart(const Means& means, RestartRequest request, Release next, std::unique_ptr<Restart> earlier);
+  Restart(const Means& means, RestartProgress progress);  // One that another holder began.
 
   uint64_t id() const { return progress_.id; }
   RestartPhase phase() const { return progress_.phase; }
@@ -64,7 +57,7 @@ class Restart {
   std::unique_ptr<Restart> take_earlier() { return std::move(earlier_); }
 
   // What it wants of the primary's machine.
-  Guest guest() const;
+  Wish wish() const;
   std::optional<Pace> pace() const;
   void prepare(MachineStart& start);
   bool keeps_back(Epoch& epoch);  // If so, the primary must not record it.
@@ -174,8 +167,6 @@ class Restart {
   Result<> refuse_unclean(EndVerdict verdict) const;
   Result<> check_outlets() const;
   Result<> may_end_program(EndVerdict verdict) const;
-  Result<> may_leave_debts(EndVerdict verdict) const;
-  bool needs_hold_too_early(const Program& next) const;
   bool may_run_to_end() const;
   bool is_time_to_kill(Stopping& state);
   bool may_kill(EndVerdict verdict) const;
@@ -194,7 +185,11 @@ class Restart {
   std::optional<std::string> start_verdict(const Release& release);
   void fall_back(const std::string& why);
 
-  Primary& primary_;
+  const Means& means_;
+  Tenure& tenure_ = means_.tenure;
+  OutputCommit& output_ = means_.output;
+  Guest& guest_ = means_.guest;
+  Accounts& accounts_ = means_.accounts;
   RestartProgress progress_;
   State state_;
   Wait wait_ = Wait::nothing;

@@ -1,6 +1,7 @@
 // How a restart starts the new program, or else the old release again: the phases from `staging` on.
 #include "protocol/devices/console.h"
-#include "protocol/holder/primary.h"
+#include "protocol/devices/streams.h"
+#include "protocol/holder/restart.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/releases/guest_sizes.h"
@@ -21,8 +22,8 @@ bool is_in_doubt(const Release& old, const std::optional<GuestExit>& old_exit) {
 }  // namespace
 
 void Restart::step(Staging&) {
-  KEEL_ASSERT(!primary_.machine_);
-  if (!primary_.may_install()) return;
+  KEEL_ASSERT(!guest_.runs());
+  if (!means_.installer.may_install()) return;
   const Release& next = progress_.next;
   // A kernel takes its files back as it starts, and this one will not be started.
   if (stays_ended(devices(), next) && next.program.has_root() && !progress_.brings_files) {
@@ -47,11 +48,11 @@ void Restart::step(Staging&) {
 
 void Restart::install_next(const Result<Bytes>& image) {
   if (!image) return fall_back("the new program cannot be loaded: " + image.error().message);
-  Journal& journal = primary_.journal_;
+  Journal& journal = tenure_.journal;
   Release& next = progress_.next;
   remove_variable(next.program.environment, kFileChoicesVariable);  // The image has it.
   const std::optional<GuestExit> ended = stays_ended(devices(), next);
-  primary_.policy_ = {};
+  means_.installer.reset_policy();
   journal.record(pin(progress_.sizes));
   Releases all = progress_.before;
   if (all.current && all.current->number != next.number) {
@@ -66,41 +67,41 @@ void Restart::install_next(const Result<Bytes>& image) {
   all.last_number = std::max(all.last_number, next.number);
   journal.record(as_event(all));
   if (!next.run.empty()) journal.record(runs::as_event(next.run, ended));
-  Bytes changes =
-      primary_.install(next.program, next.up_after, *image, fmt::format("{} requests abandoned", abandoned_));
+  Bytes changes = means_.installer.install(next.program, next.up_after, *image,
+                                           fmt::format("{} requests abandoned", abandoned_));
   if (ended) journal.record(device::Ended{ended});
-  if (!next.run.empty() && !ended && primary_.context_.level() >= kEighthLevel)
-    journal.record(runs::awaiting_start(true));
+  if (!next.run.empty() && !ended) journal.record(runs::awaiting_start(true));
   progress_.next.finished = ended.has_value();
   enter(starting, std::move(changes));
 }
 
 // Nothing until it has succeeded or failed.
 std::optional<Result<>> Restart::lay_files(const NewProgram& with, ImageSizes sizes) {
-  Primary& p = primary_;
   if (!work_.trial) {
-    if (!p.images_ready()) return std::nullopt;
+    if (!tenure_.images_ready()) return std::nullopt;
     // The kernel grows the file system to this disk, so the old release must have it too if this one fails.
-    if (const ImageSizes old = p.guest_sizes(); old.disk_pages < sizes.disk_pages)
-      p.journal_.record(pin({old.memory_pages, sizes.disk_pages}));
-    MachineStart machine = p.machine_start(outlets_in(with.program.environment));
+    if (const ImageSizes old = tenure_.guest_sizes(); old.disk_pages < sizes.disk_pages)
+      tenure_.journal.record(pin({old.memory_pages, sizes.disk_pages}));
+    MachineStart machine =
+        guest_.describe_start(means_.streams.numbers(outlets_in(with.program.environment)));
     machine.sizes = sizes;
-    const auto commit = [&p](Bytes changes, const std::string& console) {
-      p.console().print(console, {}, true);
-      if (!changes.empty()) p.cut(std::move(changes));
+    const auto commit = [&means = means_](Bytes changes, const std::string& console) {
+      means.console.print(console, {}, true);
+      if (!changes.empty()) means.output.cut(std::move(changes));
     };
-    work_.trial = std::make_unique<ProgramTrial>(
-        p.context_, std::move(machine), with, Secrets(devices(), with.program.environment), p.wake_, commit);
+    work_.trial =
+        std::make_unique<ProgramTrial>(tenure_.context, std::move(machine), with,
+                                       Secrets(devices(), with.program.environment), tenure_.on_wake, commit);
   }
-  auto verdict = work_.trial->advance(now(), p.group_.lease_deadline(), p.pacer_.room());
+  auto verdict = work_.trial->advance(now(), tenure_.group.lease_deadline(), output_.room());
   if (verdict && !*verdict && verdict->error().code == Errc::corrupt)
-    p.local_.mark_damaged(verdict->error().message);
+    tenure_.local.mark_damaged(verdict->error().message);
   return verdict;
 }
 
 // The restart must still go back if the program fails once it is let run, so it does not end here.
 bool Restart::awaits_acknowledgement() {
-  wait_ = primary_.debts_.holds_program() ? Wait::acknowledgement : Wait::nothing;
+  wait_ = tenure_.debts.holds_program() ? Wait::acknowledgement : Wait::nothing;
   if (wait_ == Wait::nothing) return false;
   answer_waiters(fail(Errc::conflict, reason::kHeld, "{} is loaded, but {}",
                       phase() == starting ? "the new program" : "the new program failed, and the old release",
@@ -124,13 +125,13 @@ std::optional<std::string> Restart::start_verdict(const Release& release) {
 
 void Restart::step(Starting&) {
   if (awaits_acknowledgement()) return;
-  Journal& journal = primary_.journal_;
+  Journal& journal = tenure_.journal;
   // A stopped VM's restart has done what it can, but must still go back if the program fails once started.
   if (vm_is_stopped() && devices().up_after && !devices().exit) {
     wait_ = Wait::start;
     if (std::ranges::count(devices().restarts, id(), &device::Restarted::id) == 0)
       journal.record(device::Restarted{id()});
-    if (journal.changed()) primary_.cut({});
+    output_.cut_if_changed();
     return answer_waiters({});
   }
   const std::optional<std::string> why = progress_.next.finished ? "" : start_verdict(progress_.next);
@@ -142,7 +143,7 @@ void Restart::step(Starting&) {
 }
 
 void Restart::fall_back(const std::string& why) {
-  primary_.local_.note(EventKind::restart_failed, primary_.generation(), first_sentence(why));
+  tenure_.note(EventKind::restart_failed, first_sentence(why));
   progress_.failure = why;
   enter(failed);
 }
@@ -163,9 +164,8 @@ void Restart::step(Failed& state) {
   const std::optional<Release>& old = progress_.before.current;
   if (!old || !old->kept())
     return lost("an earlier release of Keel loaded it, so the cluster has no copy of it");
-  if (!primary_.may_install()) return;
-  if (needs_hold_too_early(old->program)) return lost(std::string(kTooEarlyToHold));
-  const ImageSizes sizes = primary_.guest_sizes();
+  if (!means_.installer.may_install()) return;
+  const ImageSizes sizes = tenure_.guest_sizes();
   if (!state.old_release) {
     return load(*old, sizes, [&state, &old, sizes, lost](const Result<Bytes>& image) {
       if (!image) return lost(image.error().message);
@@ -177,14 +177,14 @@ void Restart::step(Failed& state) {
   // next start tries again.
   const std::optional<GuestExit> ended = old_release_stays_ended();
   if (ended && old->program.has_root() && !lay_files(*state.old_release, sizes)) return;
-  primary_.policy_ = {};
+  means_.installer.reset_policy();
   progress_.before.current->in_doubt = ended && is_in_doubt(*old, progress_.old_exit);
   Releases all = progress_.before;
-  all.last_number = primary_.releases().last_number;  // A number never means two releases.
-  primary_.journal_.record(as_event(all));
-  Bytes changes =
-      primary_.install(old->program, old->up_after, state.old_release->image, "in place of one that failed");
-  if (ended) primary_.journal_.record(device::Ended{ended});
+  all.last_number = releases_in(devices()).last_number;  // A number never means two releases.
+  tenure_.journal.record(as_event(all));
+  Bytes changes = means_.installer.install(old->program, old->up_after, state.old_release->image,
+                                           "in place of one that failed");
+  if (ended) tenure_.journal.record(device::Ended{ended});
   progress_.old_exit = ended;
   enter(reverting, std::move(changes));
 }

@@ -3,27 +3,10 @@
 //
 // Each shows that it is about to end before it asks its callees. So of any that form a ring, the last to ask
 // sees another, and goes on serving.
-#include "protocol/holder/primary.h"
+#include "protocol/holder/restart.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
-
-// A callee may be silent because its call back is among the requests that are kept waiting. Nothing marks
-// such a call, and other VMs' new work could keep the program busy for ever. So they get in only once it
-// seems stuck.
-bool Primary::needs_call_back() {
-  constexpr Duration kStuck = 2s;
-  const Time now = context_.now();
-  const auto is_silent_vm = [this](const PendingOutput& pending) {
-    return pending.awaited && !context_.ports.outlets.callee_of(pending.outlet).empty();
-  };
-  const bool waits =
-      holds_requests() && serves_http() && std::ranges::any_of(pending_outputs(), is_silent_vm);
-  const bool has_stuck = holds_requests() && callee_silent_since_ && now - *callee_silent_since_ >= kStuck;
-  if (!has_stuck)
-    callee_silent_since_ = waits ? std::optional(callee_silent_since_.value_or(now)) : std::nullopt;
-  return waits && has_stuck;
-}
 
 RestartPhase Restart::announced_phase() const {
   return std::holds_alternative<Announcing>(state_) ? RestartPhase::finishing : phase();
@@ -31,17 +14,17 @@ RestartPhase Restart::announced_phase() const {
 
 void Restart::await_turn() {
   const bool may_wait_for_callee =
-      progress_.spares_swaps && !progress_.stops_for && !devices().exit && primary_.is_let_run();
+      progress_.spares_swaps && !progress_.stops_for && !devices().exit && tenure_.is_let_run();
   if (!may_wait_for_callee) return enter(RestartPhase::finishing);
   since_ = now();
   become(Announcing{});
 }
 
 void Restart::step(Announcing& state) {
-  Context& context = primary_.context_;
+  Context& context = tenure_.context;
   for (const std::string& outlet : std::exchange(work_.asked, true) ? OutletNames{} : devices().outlets) {
     const std::string callee = context.ports.outlets.callee_of(outlet);
-    if (callee.empty() || callee == primary_.local_.meta().name) continue;
+    if (callee.empty() || callee == tenure_.meta().name) continue;
     ++state.unanswered;
     // It may answer at once, so the next tick takes the step.
     context.ask_about(callee, life_.guard([&state, callee](const std::optional<VmStatus>& status) {

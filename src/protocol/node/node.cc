@@ -126,7 +126,7 @@ void Node::delete_settled(const std::string& name, GoalChange change, Callback<V
   const auto fencing = [this, name](GoalChange any, Callback<VmRecord> changed) {
     change_goal(name, std::move(any), std::move(changed), /*fences=*/true);
   };
-  primary->deletion(fencing).add(std::move(change), std::move(done));
+  primary->lifecycle().deletion(fencing).add(std::move(change), std::move(done));
 }
 
 void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
@@ -255,7 +255,7 @@ std::vector<Sighting> Node::sightings(const Submission& submission) const {
 
 void Node::trace(const Submission& submission, Callback<Fate> done) {
   Primary* primary = if_leased(parts_->primary(submission.vm));
-  primary != nullptr ? primary->trace(submission, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->reception().trace(submission, std::move(done)) : done(not_yet());
 }
 
 void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
@@ -298,34 +298,35 @@ void Node::note_console_filed(VmId vm, const ConsoleCursor& cursor) {
 
 void Node::list_clients(const std::string& name, const std::string& after, Callback<ClientPage> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->list_clients(after, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->reception().list_clients(after, std::move(done)) : done(not_yet());
 }
 
 void Node::assign_client(const std::string& name, const std::string& client, const std::string& owner,
                          Callback<> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->assign_client(client, owner, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->reception().assign_client(client, owner, std::move(done)) : done(not_yet());
 }
 
 void Node::forget_client(const std::string& name, const std::string& client, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->forget_client(client, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->reception().forget_client(client, std::move(done)) : done(not_yet());
 }
 
 void Node::list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->list_requests(std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->reception().list_requests(std::move(done)) : done(not_yet());
 }
 
 void Node::abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->abandon_requests(filter, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->reception().abandon_requests(filter, std::move(done)) : done(not_yet());
 }
 
 void Node::mark_for_rollout(const std::string& name, uint64_t revision,
                             const std::optional<std::string>& base, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->mark_for_rollout(revision, base, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->lifecycle().mark_for_rollout(revision, base, std::move(done))
+                     : done(not_yet());
 }
 
 void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callback<> done) {
@@ -338,24 +339,24 @@ void Node::defer_moves_to_pages(Time until) { parts_->context.next_move_to_pages
 Result<uint64_t> Node::early_releases(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();
-  return primary->early_releases();
+  return count_early_releases(primary->state());
 }
 
 bool Node::knows_restart(VmId vm, uint64_t id) const {
-  const Primary* primary = parts_->primary(vm);
-  return primary != nullptr && primary->knows_restart(id);
+  Primary* primary = parts_->primary(vm);
+  return primary != nullptr && primary->lifecycle().knows_restart(id);
 }
 
 Result<UnnamedRestarts> Node::unnamed_restarts(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();
-  return primary->unnamed_restarts();
+  return unnamed_restarts_in(primary->state());
 }
 
 Result<Releases> Node::releases(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();
-  return primary->releases();
+  return releases_in(primary->state());
 }
 
 void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done) {
@@ -365,7 +366,8 @@ void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> 
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->lifecycle().begin_restart(std::move(request), std::move(done))
+                     : done(not_yet());
 }
 
 void Node::copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done) {
@@ -375,7 +377,7 @@ void Node::copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, 
 
 void Node::declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->declare(seen, wanted, std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->lifecycle().declare(seen, wanted, std::move(done)) : done(not_yet());
 }
 
 void Node::owed_swaps(const std::string& name, const Acknowledgement& seen, Callback<DebtReport> done) {
@@ -386,7 +388,7 @@ void Node::owed_swaps(const std::string& name, const Acknowledgement& seen, Call
 Result<std::optional<Program>> Node::program(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();
-  return primary->program();
+  return primary->state().program;
 }
 
 void Node::import_part(VmId vm, uint64_t number, Bytes changes, Callback<> done) {

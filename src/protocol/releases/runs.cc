@@ -11,14 +11,14 @@
 namespace keel {
 namespace {
 
-struct Run {
+struct RunNote {
   bool started = true;  // An empty value would remove the extension.
   std::optional<GuestExit> exit;
 };
 
 }  // namespace
 
-KEEL_FIELDS(Run, (1, started), (2, exit));
+KEEL_FIELDS(RunNote, (1, started), (2, exit));
 
 namespace runs {
 namespace {
@@ -40,7 +40,7 @@ bool is_unnamed(std::string_view run) { return run.starts_with(kUnnamed); }
 std::optional<GuestExit> end_of(const DeviceState& state, const std::string& name) {
   const auto found = state.extensions.find({extension::kRun, name});
   if (found == state.extensions.end()) return std::nullopt;
-  const Run run = protobuf::decode<Run>(Bytes(std::string(found->second))).value_or(Run{});
+  const RunNote run = protobuf::decode<RunNote>(Bytes(std::string(found->second))).value_or(RunNote{});
   return run.exit.value_or(GuestExit{.signal = SIGKILL});
 }
 
@@ -50,7 +50,7 @@ bool has_room_for(const DeviceState& state, const std::string& name) {
 }
 
 device::Extension as_event(const std::string& name, std::optional<GuestExit> exit) {
-  return {extension::kRun, name, protobuf::encode(Run{.exit = exit})};
+  return {extension::kRun, name, protobuf::encode(RunNote{.exit = exit})};
 }
 
 bool awaits_start(const DeviceState& state) {

@@ -1,11 +1,13 @@
-// What a primary makes of a request to restart, or of a declaration. restart.h has the restart itself.
+// What a primary makes of a request to restart, a declaration or a rollout's mark. restart.h has the restart
+// itself.
 #include "base/growth.h"
-#include "protocol/holder/primary.h"
+#include "protocol/holder/lifecycle.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/releases/past_restarts.h"
 #include "protocol/releases/rollout_mark.h"
 #include "protocol/releases/runs.h"
+#include "protocol/releases/unnamed_restarts.h"
 #include "protocol/state/extension_kinds.h"
 #include "protocol/wire/reasons.h"
 
@@ -43,13 +45,19 @@ tl::unexpected<Error> unfinished(const Release& job, const std::string& vm) {
 
 }  // namespace
 
-void Primary::restart(RestartRequest request, Callback<> done) {
+Result<> Lifecycle::check_open_to_change() const {
+  if (stage() == Stage::halted || stage() == Stage::importing)
+    return fail(Errc::conflict, "{}", why_closed());
+  return {};
+}
+
+void Lifecycle::begin_restart(RestartRequest request, Callback<> done) {
   drop_restart_if_over();
-  const DeviceState& state = journal_.state();
+  const DeviceState& state = tenure_.state();
   // One whose program has begun can have a record before it has ended.
   const bool under_way = restart_ && restart_->id() == request.id && state.halted.empty();
   if (const auto past = past_restarts::find(state, request.id); past && !under_way) {
-    return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
+    return means_.output.after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
   }
   if (!under_way && past_restarts::has_namesake(state, request.id)) {
     return done(
@@ -57,59 +65,60 @@ void Primary::restart(RestartRequest request, Callback<> done) {
              "an earlier restart with this `request` had another program, other files or other settings"));
   }
   if (const Result<> current = RolloutMark::in(state).admit(request.rollout); !current) return done(current);
-  if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
-  request.sizes = request.sizes.value_or(guest_sizes());
+  if (const Result<> open = check_open_to_change(); !open) return done(open);
+  request.sizes = request.sizes.value_or(tenure_.guest_sizes());
   // They may come from a record that is out of date, and a file system cannot shrink.
-  request.sizes->disk_pages = std::max(request.sizes->disk_pages, guest_sizes().disk_pages);
+  request.sizes->disk_pages = std::max(request.sizes->disk_pages, tenure_.guest_sizes().disk_pages);
   request.with.start_within = std::max(request.with.start_within, request.with.up_after);
   if (under_way) {
     restart_->take_program(std::move(request));
     restart_->add_waiter(std::move(done));
-    return wake();
+    return tenure_.wake();
   }
   if (restart_ && (request.probes || restart_->wait() == Restart::Wait::nothing))
     return done(already_restarting());
-  if (!holds(local_.meta().sizes, *request.sizes))
+  if (!holds(tenure_.meta().sizes, *request.sizes))
     return done(fail(Errc::unavailable, "the VM is still growing"));
-  if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
-  if (const Result<> room = past_restarts::make_room(journal_); !room) return done(room);
-  keep_unnamed_restarts(journal_, context_.level() >= kEighthLevel, restart_ != nullptr);
-  if (request.old_restarts_settled) settle_unnamed_restarts(journal_);
-  runs::add_missing(journal_);
-  const std::optional<Release> current = releases().current;
+  if (!tenure_.replicated())
+    return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
+  if (const Result<> room = past_restarts::make_room(tenure_.journal); !room) return done(room);
+  keep_unnamed_restarts(tenure_.journal, true, restart_ != nullptr);
+  if (request.old_restarts_settled) settle_unnamed_restarts(tenure_.journal);
+  runs::add_missing(tenure_.journal);
+  const std::optional<Release> current = releases_in(tenure_.state()).current;
   const bool is_job = current && !current->run.empty();
   // A release that stays ended is loaded again only to get its files.
   const bool is_done =
       current && (is_job || has_finished(*current, state.exit)) && request.file_choices.empty();
   if (!request.probes && current && request.back == current->number && (!state.exit || is_done) &&
       (!restart_ || in_phase(starting))) {
-    journal_.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
-    return commit_change({}, std::move(done));
+    tenure_.journal.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
+    return means_.output.commit_change({}, std::move(done));
   }
   // One that has had SIGTERM is ending already.
   if (is_job && !state.exit && !request.kills && !request.probes && !in_phase(stopping))
-    return done(unfinished(*current, group_.record().name));
-  if (is_job && runs::awaits_start(state) && !is_let_run())
+    return done(unfinished(*current, tenure_.record().name));
+  if (is_job && runs::awaits_start(state) && !tenure_.is_let_run())
     request.grace = {};  // It must not start just to end.
   Result<Release> next = choose_release(request);
   if (!next) return done(pass_on(next));
-  restart_ = std::make_unique<Restart>(*this, std::move(request), std::move(*next), std::move(restart_));
+  restart_ = std::make_unique<Restart>(means_, std::move(request), std::move(*next), std::move(restart_));
   restart_->add_waiter(std::move(done));
-  wake();
+  tenure_.wake();
 }
 
-bool Primary::knows_restart(uint64_t id) const {
-  return (restart_ && restart_->id() == id) || past_restarts::find(journal_.state(), id);
+bool Lifecycle::knows_restart(uint64_t id) const {
+  return (restart_ && restart_->id() == id) || past_restarts::find(tenure_.state(), id);
 }
 
-Result<Release> Primary::choose_release(const RestartRequest& request) const {
-  const Releases all = releases();
+Result<Release> Lifecycle::choose_release(const RestartRequest& request) const {
+  const Releases all = releases_in(tenure_.state());
   if (request.back) {
     const Release* found = all.find(*request.back);
     if (found == nullptr) return fail(Errc::conflict, "the VM does not keep release {}", *request.back);
     Release old = *found;
     if (all.current && old.number == all.current->number)
-      old.finished = has_finished(old, journal_.state().exit);
+      old.finished = has_finished(old, tenure_.state().exit);
     // A probe changes nothing, and is not to fail for want of a choice.
     const FileChoices choices = request.probes ? FileChoices{.keep = {"/"}} : request.file_choices;
     remove_variable(old.program.environment, kFileChoicesVariable);
@@ -118,7 +127,7 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
     return old;
   }
   const NewProgram& with = request.with;
-  const std::optional<Program>& old = program();
+  const std::optional<Program>& old = tenure_.state().program;
   if (!valid_changes(with.image.view(), *request.sizes, Author::guest) ||
       with.executable.size() > limits::kProgram)
     return fail(Errc::invalid, "the program does not fit the VM");
@@ -140,43 +149,39 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
                   "new `run`. If it is no job, give it `kind = \"worker\"`");
     }
     next.run = name.value_or(runs::name_for(next.number));
-    if (!declared::kind(with.program.environment).empty() && context_.level() < kSeventhLevel)
-      return too_early_for_jobs();
     if (const Result<> allowed = may_name_run(next.run); !allowed) return pass_on(allowed);
   }
   if (all.current && is_same_release(*all.current, next)) next.number = all.current->number;
   return next;
 }
 
-Result<> Primary::may_name_run(const std::string& name) const {
-  if (runs::has_room_for(journal_.state(), name)) return {};
+Result<> Lifecycle::may_name_run(const std::string& name) const {
+  if (runs::has_room_for(tenure_.state(), name)) return {};
   return fail(Errc::too_large, "a VM remembers at most {} names of runs. Give none, or use another VM",
               limits::kNamedRuns);
 }
 
 // For the current release, whose run has no name from an operator yet.
-Result<> Primary::name_run(Release& job, const std::string& name) {
-  if (!runs::is_unnamed(name) && runs::end_of(journal_.state(), name))
+Result<> Lifecycle::name_run(Release& job, const std::string& name) {
+  if (!runs::is_unnamed(name) && runs::end_of(tenure_.state(), name))
     return fail(Errc::conflict, "the VM has had another run named {}", name);
   return may_name_run(name).map([&] {
     job.run = name;
-    journal_.record(runs::as_event(name, journal_.state().exit));
+    tenure_.journal.record(runs::as_event(name, tenure_.state().exit));
   });
 }
 
 // The guest's memory has the environment that it was loaded with, but only hosts act on these variables.
-void Primary::declare(const Environment& seen, const Environment& wanted, Callback<> done) {
+void Lifecycle::declare(const Environment& seen, const Environment& wanted, Callback<> done) {
   drop_restart_if_over();
-  const DeviceState& state = journal_.state();
-  if (state.import.open || !state.halted.empty()) return done(fail(Errc::conflict, "{}", why_closed()));
-  Releases all = releases();
+  const DeviceState& state = tenure_.state();
+  if (const Result<> open = check_open_to_change(); !open) return done(open);
+  Releases all = releases_in(tenure_.state());
   if (!state.program || !all.current)
     return done(fail(Errc::conflict, "the VM has not recorded its program, so it must be restarted first"));
   if (state.program->environment != seen)
     return done(fail(Errc::unavailable, "a restart has just changed the VM's environment"));
-  if (restart_ && (restarting() || restart_->phase() < starting)) return done(already_restarting());
-  if (declared::kind(wanted) == declared::kJob && context_.level() < kSeventhLevel)
-    return done(too_early_for_jobs());
+  if (restart_ && (is_restarting() || restart_->phase() < starting)) return done(already_restarting());
 
   Release& current = *all.current;
   const std::optional<std::string> run = declared::run(wanted);
@@ -192,39 +197,36 @@ void Primary::declare(const Environment& seen, const Environment& wanted, Callba
   Program program = *state.program;
   program.environment = current.program.environment = wanted;
   restart_policy::set_count(current.program.environment, 0);
-  journal_.record(std::move(program));
-  journal_.record(as_event(all));
-  commit_change({}, std::move(done));
-  wake();
+  tenure_.journal.record(std::move(program));
+  tenure_.journal.record(as_event(all));
+  means_.output.commit_change({}, std::move(done));
+  tenure_.wake();
 }
 
-void Primary::resume_restart() {
+void Lifecycle::resume_restart() {
   // A cluster below level 5 noted its restarts here. They had no copy of their program to go on with.
-  if (journal_.state().extensions.contains({extension::kInterim, ""}))
-    journal_.record(device::Extension{extension::kInterim});
-  std::optional<RestartProgress> progress = restart_in(journal_.state());
+  if (tenure_.state().extensions.contains({extension::kInterim, ""}))
+    tenure_.journal.record(device::Extension{extension::kInterim});
+  std::optional<RestartProgress> progress = restart_in(tenure_.state());
   if (!progress) return;
   // Only a damaged import can claim these.
   const bool between_programs = progress->phase == staging || progress->phase == failed;
-  if (!holds(local_.meta().sizes, progress->sizes) || (between_programs && !journal_.state().exit)) return;
-  restart_ = std::make_unique<Restart>(*this, std::move(*progress));
+  if (!holds(tenure_.meta().sizes, progress->sizes) || (between_programs && !tenure_.state().exit)) return;
+  restart_ = std::make_unique<Restart>(means_, std::move(*progress));
 }
 
-void Primary::drive_restart(bool handing_over) {
-  if (!journal_.state().halted.empty()) {
-    restart_->suspend({Errc::conflict, why_closed()});
-  } else if (handing_over) {
-    restart_->suspend({Errc::unavailable, "the VM is moving to another host"});
-  } else if (replicated()) {
-    restart_->advance();
-  }
-  if (drop_restart_if_over() && restart_) drive_restart(handing_over);
-}
-
-bool Primary::drop_restart_if_over() {
-  if (!restart_ || !restart_->is_over()) return false;
-  restart_ = restart_->take_earlier();
-  return true;
+// A restart that began below the fence runs to its end. So success also says that none is under way, and the
+// caller then sees all that an earlier command will ever have done.
+void Lifecycle::mark_for_rollout(uint64_t revision, const std::optional<std::string>& base, Callback<> done) {
+  // The import's end brings the original's.
+  if (tenure_.state().import.open) return done(fail(Errc::conflict, "{}", why_closed()));
+  const RolloutMark mark = RolloutMark::in(tenure_.state());
+  Result<> result = mark.admit(revision);
+  if (result && is_restarting())
+    result = fail(Errc::busy, reason::kAlreadyRestarting, "the VM is fenced, but is still restarting");
+  const RolloutMark next{std::max(mark.fence, revision), result ? base.value_or(mark.base) : mark.base};
+  if (next.fence != mark.fence || next.base != mark.base) tenure_.journal.record(next.as_event());
+  means_.output.commit_change(std::move(result), std::move(done));
 }
 
 }  // namespace keel

@@ -1,0 +1,114 @@
+// What operators ask about a VM's clients and requests.
+#include "protocol/devices/inbox_tables.h"
+#include "protocol/devices/secrets.h"
+#include "protocol/holder/reception.h"
+#include "protocol/holder/unrecorded.h"
+
+namespace keel {
+
+template <class T>
+void Reception::after_reading(std::function<void()> reads, Callback<T> done,
+                              std::type_identity_t<std::function<void(Callback<T>)>> action) {
+  auto attempt = [this, reads = std::move(reads), done, action = std::move(action)] {
+    if (!inbox_.attempt(reads)) return Inbox::Wait::pages;
+    action(done);
+    return Inbox::Wait::nothing;
+  };
+  if (attempt() == Inbox::Wait::nothing) return;
+  lobby_.add(
+      {std::move(attempt), [done = std::move(done)](const Error& error) { done(tl::unexpected(error)); }});
+  ask_for_pages();
+}
+
+void Reception::trace(const Submission& submission, Callback<Fate> done) {
+  const auto reads = [this, submission] { inbox_.fate(submission); };
+  after_reading(reads, std::move(done), [this, submission](Callback<Fate> answer) {
+    Fate fate = inbox_.fate(submission);
+    fate.doubt = doubt_about(fate, journal_.state(), tenure_.record());
+    const Secrets secrets(journal_.state());
+    if (fate.reply) fate.reply = secrets.hide(*fate.reply);
+    fate.swaps = ties::swaps_of(journal_.state(), submission.client, submission.number,
+                                Activity::owner_key(submission.client, submission.owner));
+    for (TiedSwap& swap : fate.swaps) swap.key = secrets.hide(swap.key);
+    output_.after_commit([answer = std::move(answer), fate = std::move(fate)] { answer(fate); });
+  });
+}
+
+void Reception::list_clients(const std::string& after, Callback<ClientPage> done) {
+  const auto reads = [this, after] { std::ignore = inbox_.list_clients(after); };
+  after_reading(reads, std::move(done), [this, after](Callback<ClientPage> answer) {
+    output_.commit_change([answer = std::move(answer), page = inbox_.list_clients(after)] { answer(page); });
+  });
+}
+
+void Reception::assign_client(const std::string& client, const std::string& owner, Callback<> done) {
+  // The import's end replaces the table of clients.
+  if (journal_.state().import.open) return done(fail(Errc::conflict, "{}", hooks_.why_closed()));
+  const auto reads = [this, client] { inbox_.prepare_change(client); };
+  after_reading(reads, std::move(done), [this, client, owner](Callback<> answer) {
+    output_.commit_change(inbox_.assign_client(client, owner), std::move(answer));
+  });
+}
+
+void Reception::forget_client(const std::string& client, Callback<> done) {
+  const auto reads = [this, client] { inbox_.prepare_change(client); };
+  after_reading(reads, std::move(done), [this, client](Callback<> answer) {
+    Result<> removed = inbox_.remove_client(client);
+    if (removed) ties::forget(journal_, client);
+    output_.commit_change(std::move(removed), std::move(answer));
+  });
+}
+
+std::vector<OpenRequest> Reception::unadmitted_requests() const {
+  std::vector<OpenRequest> list;
+  for (const auto& each : lobby_.keyed()) {
+    if (!inbox_.tables().keys().ticket_of(each->idempotency->key))
+      list.push_back({each->client, each->number, each->owner, false, each->idempotency->held_for});
+  }
+  return list;
+}
+
+void Reception::list_requests(Callback<std::vector<OpenRequest>> done) {
+  const auto reads = [this] { inbox_.recall_owners(); };
+  after_reading(reads, std::move(done), [this](Callback<std::vector<OpenRequest>> answer) {
+    std::vector<OpenRequest> list = inbox_.list_open();
+    std::ranges::move(unadmitted_requests(), std::back_inserter(list));
+    output_.after_commit([answer = std::move(answer), list = std::move(list)] { answer(list); });
+  });
+}
+
+// A running guest could take a request, and pay it, just after its client was told that it had ended.
+void Reception::abandon_requests(const RequestFilter& filter, Callback<size_t> done) {
+  const auto reads = [this] { inbox_.recall_owners(); };
+  after_reading(reads, std::move(done), [this, filter](Callback<size_t> answer) {
+    std::vector<uint64_t> tickets = inbox_.tickets_of(filter);
+    const auto matches = [&](const auto& each) {
+      return filter.matches(each.client, each.number, each.owner);
+    };
+    const size_t unadmitted = std::ranges::count_if(unadmitted_requests(), matches);
+    // A repeat that waits for one of the requests would run in its place.
+    lobby_.refuse_keyed(
+        [&](const Submission& each) {
+          const auto first = inbox_.tables().keys().ticket_of(each.idempotency->key);
+          return first ? std::ranges::count(tickets, *first) > 0 : matches(each);
+        },
+        {Errc::abandoned, "an operator ended this request"});
+    if (tickets.empty())
+      return output_.after_commit([answer = std::move(answer), unadmitted] { answer(unadmitted); });
+    abandonments_.push_back(
+        {std::move(tickets), [answer = std::move(answer), unadmitted](const Result<size_t>& ended) {
+           answer(ended.map([&](size_t count) { return count + unadmitted; }));
+         }});
+  });
+  tenure_.wake();
+}
+
+void Reception::settle_abandonments() {
+  for (Abandonment& each : std::exchange(abandonments_, {})) {
+    const size_t count = inbox_.abandon(each.tickets);
+    tenure_.activity.abandoned(each.tickets);
+    output_.commit_change([done = std::move(each.done), count] { done(count); });
+  }
+}
+
+}  // namespace keel
