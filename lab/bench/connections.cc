@@ -9,11 +9,14 @@
 namespace keel::bench {
 namespace {
 
-// For the requests that wait out a failover, and those that follow them. Opening these only then would cost a
-// large fleet several cores for handshakes, just when it has least to spare.
-constexpr size_t kKeptForFailovers = 7;
+// The VMs of a host share its streams. Each leaves some free, so that one that is flooded or paused holds up
+// no other.
+constexpr size_t kOpenPerFree = 8;
+constexpr size_t kAlwaysOpen = 8;
+constexpr Duration kBetweenDials = 100ms;  // To a host that is down.
 
-// A cluster that falls behind has ever more requests in flight. The rest of the bench needs descriptors too,
+// A cluster that falls behind has ever more requests in flight, and in HTTP/1.1 each needs a connection.
+// The rest of the bench needs descriptors too,
 // to heal faults and to report, so the generator leaves it half.
 bool descriptors_to_spare() {
   rlimit limit{};
@@ -22,24 +25,27 @@ bool descriptors_to_spare() {
   return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(*lowest_free, limit.rlim_cur / 2);
 }
 
-HttpClientOptions pool_options(size_t kept_open) {
-  return {.spare_connections = 1,
-          .least_connections = kept_open,
-          .max_connections = 4096,
-          .may_grow = descriptors_to_spare,
-          .max_waiting = 1 << 20};
-}
-
 }  // namespace
 
-Connections::Host::Host(const Executor& executor, const Tls& tls, Address address, size_t kept_open)
-    : address(std::move(address)), http(executor, tls, pool_options(kept_open + kKeptForFailovers)) {}
+Connections::Host::Host(const Executor& executor, const Tls& tls, Address address, bool http2)
+    : address(std::move(address)),
+      http(executor, tls,
+           {.http2 = http2,
+            .max_connections = 4096,
+            .may_grow = descriptors_to_spare,
+            .max_waiting = 1 << 20,
+            .rest_after_failure = kBetweenDials}) {}
 
-Connections::Connections(const Executor& executor, const Tls& tls, const Profile& profile,
-                         std::map<std::string, size_t> expected) {
-  for (const auto& [name, address] : profile.hosts) {
-    hosts_.try_emplace(name.value, executor, tls, address, 1 + expected[name.value]);
-  }
+Connections::Connections(const Executor& executor, const Tls& tls, const Profile& profile, bool http2) {
+  for (const auto& [name, address] : profile.hosts)
+    hosts_.try_emplace(name.value, executor, tls, address, http2);
+}
+
+bool Connections::has_credit(const std::string& host, size_t open) {
+  if (open < kAlwaysOpen) return true;
+  Host& to = hosts_.at(host);
+  const std::optional<size_t> free = to.http.credit(to.address);
+  return !free || open < kOpenPerFree * *free;
 }
 
 void Connections::warm() {

@@ -12,14 +12,14 @@ class Connections {
  public:
   using CallId = HttpClient::CallId;
 
-  // Each request in flight needs a connection. `expected` says how many to keep open to which hosts.
-  Connections(const Executor& executor, const Tls& tls, const Profile& profile,
-              std::map<std::string, size_t> expected);
+  Connections(const Executor& executor, const Tls& tls, const Profile& profile, bool http2);
 
   void warm();
   CallId send(const std::string& host, HttpCall call, Callback<HttpResponse> done);
   void cancel(const std::string& host, CallId call) { hosts_.at(host).http.cancel(call); }
 
+  // Whether a VM that has so many requests open may send the host another.
+  bool has_credit(const std::string& host, size_t open);
   bool has(const std::string& name) const { return hosts_.contains(name); }
   const std::string& name_in_turn(size_t turn) const {
     return std::next(hosts_.begin(), static_cast<ptrdiff_t>(turn % hosts_.size()))->first;
@@ -29,7 +29,7 @@ class Connections {
 
  private:
   struct Host {
-    Host(const Executor& executor, const Tls& tls, Address address, size_t kept_open);
+    Host(const Executor& executor, const Tls& tls, Address address, bool http2);
 
     Address address;
     HttpClient http;

@@ -10,8 +10,6 @@
 namespace keel::bench {
 namespace {
 
-constexpr double kMostKeptOpen = 256;  // By one thread, to one host.
-
 constexpr double kRateOfAThread = 4000;  // Keeps it about a third busy, so that it is seldom late.
 
 // The most requests a second that a VM is sent.
@@ -21,12 +19,6 @@ double highest_rate(const Workload& workload, const Rates& rates, VmIndex vm) {
       std::ranges::max(rates.of(vm, RateKind::instructions).steps, {}, &load::Rate::Step::per_s).per_s;
   return load.arrival == Arrival::on_off && load.off_s > 0 ? peak * (load.on_s + load.off_s) / load.on_s
                                                            : peak;
-}
-
-// Enough for a batch, or for 30 ms of that rate, to find connections open.
-double expected_in_flight(const Workload& workload, VmIndex vm, double rate) {
-  const InstructionLoad& load = workload.classes[workload.class_of(vm)].instructions;
-  return 0.03 * rate * load.chain + (load.arrival == Arrival::batch ? load.batch.max : 0);
 }
 
 // An outage's probes and handshakes need a few, however low the rate is.
@@ -55,8 +47,8 @@ std::vector<size_t> share_out(const std::vector<double>& rates, size_t threads) 
 }
 
 struct Generator::Thread {
-  Thread(const Tls& tls, const Profile& profile, std::map<std::string, size_t> expected)
-      : connections(io.executor(), tls, profile, std::move(expected)) {}
+  Thread(const Tls& tls, const Profile& profile, bool http2)
+      : connections(io.executor(), tls, profile, http2) {}
 
   IoThread io{"bench-load"};
   Connections connections;
@@ -69,19 +61,7 @@ Generator::Generator(const Workload& workload, const Profile& profile, const Tls
   for (VmIndex vm = 0; vm < workload.vms(); ++vm) highest.push_back(highest_rate(workload, rates, vm));
   const size_t count = count_threads(highest);
   thread_of_ = share_out(highest, count);
-  while (threads_.size() < count) {
-    std::map<std::string, double> in_flight;
-    for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
-      if (thread_of_[vm] != threads_.size()) continue;
-      // Any of them can be its primary in a moment.
-      for (const std::string& host : routes[vm].members)
-        in_flight[host] += expected_in_flight(workload, vm, highest[vm]);
-    }
-    std::map<std::string, size_t> expected;
-    for (const auto& [host, sum] : in_flight)
-      expected[host] = 2 + static_cast<size_t>(std::min(sum, kMostKeptOpen));
-    threads_.push_back(std::make_unique<Thread>(tls, profile, std::move(expected)));
-  }
+  while (threads_.size() < count) threads_.push_back(std::make_unique<Thread>(tls, profile, workload.http2));
 
   for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
     Thread& thread = *threads_[thread_of_[vm]];

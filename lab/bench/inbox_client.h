@@ -2,8 +2,8 @@
 //
 // Requests go straight to the primary. Once it falls silent, a copy of the oldest goes through the VM's other
 // hosts. They hold it through the failover, and the first answer names the new primary, where the rest then
-// follow. To send them all round would take a connection for each, and those handshakes cost more than the
-// failover does. Every retry has the number and the body of the first attempt.
+// follow. To send them all round would load the hosts just when they have least to spare.
+// Every retry has the number and the body of the first attempt.
 #pragma once
 
 #include <map>
@@ -32,6 +32,7 @@ class InboxClient {
   void submit(std::string body, Callback<std::string> done);
   // From the oldest unanswered number to the next. The inbox remembers only so many.
   uint64_t span() const { return open_.empty() ? 0 : next_number_ - open_.begin()->first; }
+  bool has_credit() const { return connections_.has_credit(route_.primary, open_.size()); }
 
  private:
   struct Request {

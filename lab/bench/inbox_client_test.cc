@@ -25,7 +25,6 @@ class InboxClientTest : public testing::Test {
 
   InboxClientTest() {
     const Tls tls = authority.tls({.name = "h", .role = Role::host});
-    Profile profile;
     for (const std::string& host : route.members) {
       const auto hold = [this, host](const HttpRequest& request, HttpRespond respond) {
         calls[host].push_back({request.path.back(), request.body, std::move(respond)});
@@ -33,7 +32,7 @@ class InboxClientTest : public testing::Test {
       servers.push_back(HttpServer::start(context.get_executor(), tls, {{"127.0.0.1", 0}, hold}).value());
       profile.hosts[HostId{host}] = servers.back()->address();
     }
-    connections.emplace(context.get_executor(), tls, profile, std::map<std::string, size_t>{});
+    connections.emplace(context.get_executor(), tls, profile, true);
     client.emplace(context.get_executor(), *connections, route, "c");
   }
 
@@ -64,6 +63,7 @@ class InboxClientTest : public testing::Test {
   std::vector<std::unique_ptr<HttpServer>> servers;
   std::map<std::string, std::vector<Call>> calls;
   VmRoute route{"vm", "h1", {"h1", "h2", "h3"}};
+  Profile profile;
   std::optional<Connections> connections;
   std::optional<InboxClient> client;
   std::vector<std::string> replies;
@@ -103,6 +103,10 @@ TEST_F(InboxClientTest, CountsItsSpanFromTheOldestUnanswered) {
 }
 
 TEST_F(InboxClientTest, LeavesDescriptorsForTheRestOfTheBenchHoweverManyRequestsWait) {
+  client.reset();
+  connections.emplace(context.get_executor(), authority.tls({.name = "c", .role = Role::client}), profile,
+                      false);
+  client.emplace(context.get_executor(), *connections, route, "c");
   rlimit usual{};
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit few{256, usual.rlim_max};

@@ -69,7 +69,7 @@ void VmDriver::arrive(Seconds scheduled, load::Instruction instruction) {
   record_.push_back({.scheduled = scheduled,
                      .probe = instruction.space == load::KeySpace::probe,
                      .lag = clock_->now() - scheduled,
-                     .held_back = instructions_.span() >= window_});
+                     .held_back = !has_room()});
   if (chain_ > 1) chain_keys_.push_back(load::key_id(instruction.space, instruction.key));
   waiting_.push_back(std::move(instruction));
   ++tally_.open;
@@ -77,7 +77,7 @@ void VmDriver::arrive(Seconds scheduled, load::Instruction instruction) {
 }
 
 void VmDriver::send_waiting() {
-  for (; !waiting_.empty() && instructions_.span() < window_; waiting_.pop_front()) {
+  for (; !waiting_.empty() && has_room(); waiting_.pop_front()) {
     const uint32_t id = waiting_.front().id;
     record_[id].sent = clock_->now();
     instructions_.submit(request_body(std::move(waiting_.front()), record_[id].sent),

@@ -50,6 +50,7 @@ class VmDriver {
   void probe_outage();
   void await_probe(Seconds due);
   void arrive(Seconds scheduled, load::Instruction instruction);
+  bool has_room() const { return instructions_.span() < window_ && instructions_.has_credit(); }
   void send_waiting();
   void on_receipt(uint32_t id, Result<std::string> reply);
 

@@ -192,6 +192,7 @@ Workload read_all(const TomlTable& in, const std::filesystem::path& file) {
   if (workload.site_delay_ms > 0 && workload.sites < 2)
     cluster.reject("site_delay_ms", "needs two or more sites");
   workload.rate_scale = cluster.within<double>("rate_scale", 0, 1e6, 1);
+  workload.http2 = in.table("clients").one_of("http", {"2", "1.1"}, 0) == 0;
   read_service(in.table("service"), workload);
   for (const TomlTable& table : in.tables("class")) workload.classes.push_back(read_class(table, workload));
   if (workload.classes.empty()) {

@@ -155,6 +155,7 @@ struct Workload {
   std::optional<uint64_t> poll_us;
   bool backups = false;
   double rate_scale = 1;
+  bool http2 = true;  // For the generator's requests.
 
   double reply_median_ms = 0;
   double reply_p99_ms = 0;

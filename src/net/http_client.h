@@ -1,7 +1,8 @@
-// HTTP/1.1 over mutual TLS. The server's certificate must name the address that was called.
+// HTTP over mutual TLS. The server's certificate must name the address that was called.
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -25,17 +26,24 @@ struct HttpCall {
   // For a call that cannot be repeated. A server that has lost power resets the connections from before,
   // which would leave its outcome unknown.
   bool on_new_connection = false;
+  // Keeps it off HTTP/2. A host can tell within kCloseWatch that the caller of a change has vanished, but
+  // only on a connection that is otherwise silent.
+  bool on_own_connection = false;
 };
 
 struct HttpClientOptions {
   std::string source;  // The host part of the local address to connect from; empty for any.
-  // The rest are for each address.
+  // Calls share one connection to a server that has HTTP/2, and wait here for its streams. Those that are
+  // large, have `on_body` or ask for a connection still get one of HTTP/1.1 to themselves.
+  bool http2 = false;
+  // The rest are for each address. The first three are for HTTP/1.1.
   size_t spare_connections = 2;  // Kept open beyond those in use, so that no call waits for a handshake.
   size_t least_connections = 0;  // Kept open in all, for a load that is known to be coming.
   size_t max_connections = 256;
   std::function<bool()> may_grow;   // If set, it is asked before each connection beyond the first.
   size_t max_waiting = 4096;        // Calls that wait for a connection. More get Errc::busy.
   size_t max_response = 320 * MiB;  // The largest archive of a VM's files.
+  Duration rest_after_failure{};    // To connect. Calls fail at once meanwhile.
 };
 
 // Keeps a pool of connections to each address, and never repeats a request. Any status is a success.
@@ -53,6 +61,8 @@ class HttpClient {
   void cancel(CallId call);
   // Opens the connections that are kept, ahead of the first call.
   void warm(const Address& to);
+  // How many more calls would leave at once. Nothing unless a connection of HTTP/2 is open.
+  std::optional<size_t> credit(const Address& to);
 
  private:
   struct State;

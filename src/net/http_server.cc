@@ -17,8 +17,12 @@ namespace {
 // The connections of one thread.
 class Sessions {
  public:
-  Sessions(const Executor& executor, Tls tls, HttpServerOptions options)
-      : executor_(executor), tls_(std::move(tls)), options_(std::move(options)), sweeper_(executor) {
+  Sessions(const Executor& executor, Tls tls, HttpServerOptions options, std::shared_ptr<StreamBudget> budget)
+      : executor_(executor),
+        tls_(std::move(tls)),
+        options_(std::move(options)),
+        commons_{std::move(budget), StallWatch(executor)},
+        sweeper_(executor) {
     run_soon(executor_, lifetime_.guard([this] { sweep(); }));
   }
 
@@ -37,7 +41,7 @@ class Sessions {
     if (sessions_.size() >= options_.max_connections && !close_longest_idle()) return void(--held_);
     socket->attach(executor_);
     const uint64_t id = ++last_id_;
-    sessions_.try_emplace(id, executor_, tls_, std::move(socket), options_,
+    sessions_.try_emplace(id, executor_, tls_, std::move(socket), options_, commons_,
                           [this, id] { held_ -= sessions_.erase(id); });
   }
 
@@ -54,6 +58,7 @@ class Sessions {
     const Time limit = steady_now() - options_.idle_timeout;
     const size_t before = sessions_.size();
     for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+      entry->second.drop_streams_idle_since(limit);
       entry = entry->second.idle_since().value_or(limit) < limit ? sessions_.erase(entry) : std::next(entry);
     }
     held_ -= before - sessions_.size();
@@ -63,6 +68,7 @@ class Sessions {
   const Executor executor_;
   const Tls tls_;
   const HttpServerOptions options_;
+  Http2Commons commons_;
   std::unordered_map<uint64_t, HttpSession> sessions_;
   uint64_t last_id_ = 0;
   std::atomic<size_t> held_ = 0;  // With those on their way here.
@@ -87,8 +93,9 @@ class Server final : public HttpServer {
         });
       };
     }
+    const auto budget = std::make_shared<StreamBudget>(options.max_connections);
     options.max_connections /= options.connection_loops.size();
-    for (const Executor& loop : options.connection_loops) loops_.emplace_back(loop, tls, options);
+    for (const Executor& loop : options.connection_loops) loops_.emplace_back(loop, tls, options, budget);
   }
 
   Result<> listen(const Executor& executor, const Address& address) {

@@ -1,4 +1,4 @@
-// HTTP/1.1 over TLS. Requests that it refuses by itself get {"error": CODE, "message": TEXT}.
+// HTTP/1.1 and HTTP/2 over TLS. Requests that it refuses by itself get {"error": CODE, "message": TEXT}.
 #pragma once
 
 #include <memory>
@@ -46,7 +46,8 @@ struct HttpRequest {
 };
 
 // Call it once, from any thread, while the executor's context exists. It does nothing if the client or the
-// server has gone. Destroying every copy uncalled closes the connection without an answer.
+// server has gone. Destroying every copy uncalled closes the connection, or resets the stream, without an
+// answer.
 using HttpRespond = std::function<void(HttpResponse)>;
 
 struct HttpServerOptions {
@@ -64,7 +65,8 @@ struct HttpServerOptions {
   std::function<HttpResponse(const HttpRequest* head, int status, std::string_view code,
                              const std::string& message)>
       word_refusal;
-  // At the limit a new connection replaces the longest idle one, or is closed if none is idle.
+  // At the limit a new connection replaces the longest idle one, or is closed if none is idle. It bounds
+  // the open requests of HTTP/2 too.
   size_t max_connections = 8192;
   // For a client that neither sends nor reads. A handler may take any time.
   Duration idle_timeout = 300s;

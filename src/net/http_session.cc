@@ -1,18 +1,11 @@
 #include "net/http_session.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
-#include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/beast/http/status.hpp>
-#include <boost/url/parse.hpp>
-#include <mutex>
-#include <nlohmann/json.hpp>
 
 #include "net/tcp.h"
-#include "net/tcp_health.h"
-#include "net/timer.h"
 
 namespace keel {
 namespace {
@@ -20,21 +13,8 @@ namespace {
 // Steps that one connection may take before the others get their turn.
 constexpr int kStepsPerTurn = 16;
 constexpr Duration kLeastRetransmission = 200ms;
-// Up to this, a request is read whole before it is admitted, so that its connection outlasts a refusal.
-constexpr size_t kSmallBody = 64 * KiB;
 // Holds a program's 64 KiB of arguments, even if each byte is escaped for JSON and then for the URL.
 constexpr size_t kOperatorsQuery = 768 * KiB;
-
-// Calls `task` on the executor's thread, unless it was told that an answer came.
-struct UnlessAnswered {
-  Executor executor;
-  std::function<void()> task;
-  std::atomic<bool> answered = false;
-
-  ~UnlessAnswered() {
-    if (!answered) run_soon(executor, std::move(task));
-  }
-};
 
 std::string head_of(const HttpResponse& response, bool chunked, bool keep_alive) {
   namespace http = boost::beast::http;
@@ -53,59 +33,41 @@ std::string head_of(const HttpResponse& response, bool chunked, bool keep_alive)
 
 }  // namespace
 
-// The connection as other threads see it. It can outlive the session.
-struct HttpSession::Line {
-  int descriptor;  // -1 once the session has ended.
-  std::mutex mutex;
-  Watch watching = Watch::loosely;
-  std::atomic<int> unsent_probes = 0;
-
-  bool acknowledged() {
-    const std::scoped_lock lock(mutex);
-    return unsent_probes == 0 && !tcp_health(descriptor).pending;
-  }
-
-  void watch(Watch wanted) {
-    const std::scoped_lock lock(mutex);
-    if (std::exchange(watching, wanted) != wanted) watch_peer(descriptor, wanted);
-  }
-
-  bool closed() {
-    const std::scoped_lock lock(mutex);
-    pollfd watched{.fd = descriptor, .events = POLLRDHUP};
-    return descriptor < 0 || ::poll(&watched, 1, 0) > 0;
-  }
-};
-
 HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_ptr<Socket> socket,
-                         const HttpServerOptions& options, std::function<void()> close)
+                         const HttpServerOptions& options, Http2Commons& commons, std::function<void()> close)
     : executor_(executor),
       options_(options),
       close_(std::move(close)),
       stream_(std::make_unique<TlsStream>(tls, std::move(socket))),
-      line_(new Line{stream_->socket().descriptor()}),
+      line_(std::make_shared<CallerLine>(stream_->socket().descriptor())),
       active_at_(steady_now()) {
-  stream_->accept(true, [this, for_anyone = tls.is_for_anyone()](const Result<>& greeted) {
+  stream_->allow_http2();
+  stream_->accept(true, [this, &commons, for_anyone = tls.is_for_anyone()](const Result<>& greeted) {
     if (!greeted) return this->close();
     if (for_anyone) {
-      stranger_ =
+      caller_.stranger =
           std::make_shared<Stranger>(Stranger{peer_ip(stream_->socket()), stream_->peer_certificates()});
       reader_.keep_fields();
     }
-    caller_ = for_anyone ? Identity{.role = Role::client} : stream_->peer();
-    if (caller_ && (caller_->role == Role::operator_ || caller_->role == Role::host))
-      reader_.allow_longer_line(kOperatorsQuery);
+    caller_.identity = for_anyone ? Identity{.role = Role::client} : stream_->peer();
+    if (stream_->speaks_http2()) {
+      http2_ = std::make_unique<Http2Session>(*stream_, options_, commons, caller_, line_, close_);
+      return;
+    }
+    if (caller_.may_change_cluster()) reader_.allow_longer_line(kOperatorsQuery);
     phase_ = Phase::reading;
     read();
   });
 }
 
-HttpSession::~HttpSession() {
-  const std::scoped_lock lock(line_->mutex);
-  line_->descriptor = -1;
+HttpSession::~HttpSession() { line_->end(); }
+
+void HttpSession::drop_streams_idle_since(Time limit) {
+  if (http2_) http2_->drop_streams_idle_since(limit);
 }
 
 std::optional<Time> HttpSession::idle_since() {
+  if (http2_) return http2_->idle_since();
   if (std::exchange(written_, writer_.progress()) != writer_.progress()) active_at_ = steady_now();
   if (phase_ == Phase::answering && !writer_.busy()) return std::nullopt;
   return active_at_;
@@ -147,15 +109,16 @@ void HttpSession::read() {
   active_at_ = steady_now();
   for (int steps = 0; steps < kStepsPerTurn; ++steps) {
     const auto step = reader_.step();
-    std::optional<Refusal> refusal;
+    HttpIntake::Verdict refusal;
     if (step == HttpReader::Step::wait) return read_later();
     if (step == HttpReader::Step::end) return handle();
     if (step) {
-      refusal = step == HttpReader::Step::head ? take_head() : check_size(reader_.message().body.size());
+      refusal =
+          step == HttpReader::Step::head ? take_head() : intake_.check_size(reader_.message().body.size());
     } else if (step.error().code == Errc::invalid) {
-      refusal = Refusal{400, "invalid", step.error().message};
+      refusal = HttpRefusal{400, "invalid", step.error().message};
     } else if (step.error().code == Errc::too_large) {
-      refusal = Refusal{431, "too_large", step.error().message};
+      refusal = HttpRefusal{431, "too_large", step.error().message};
     } else {
       return close();
     }
@@ -164,105 +127,59 @@ void HttpSession::read() {
   run_soon(executor_, lifetime_.guard([this] { read(); }));
 }
 
-std::optional<HttpSession::Refusal> HttpSession::take_head() {
+HttpIntake::Verdict HttpSession::take_head() {
   HttpMessage& message = reader_.message();
   chunked_ = message.version >= 11;
   keep_alive_ = message.keep_alive && chunked_;
   head_only_ = message.method == "HEAD";
-  if (!caller_) return Refusal{403, "forbidden", caller_.error().message};
-  request_ = {.method = std::move(message.method),
-              .headers = std::move(message.headers),
-              .caller = *caller_,
-              .stranger = stranger_,
-              .fields = std::move(message.fields)};
-  if (stranger_) request_.target = message.target;
-  if (auto refusal = stranger_ ? std::nullopt : decode_target(message.target)) return refusal;
-  body_limit_ = options_.body_limit(request_);
-  if (auto refusal = check_size(message.length.value_or(0))) return refusal;
-  const uint64_t most =
-      message.length.value_or(request_.headers.contains("transfer-encoding") ? body_limit_ : 0);
-  if (auto refusal = most > kSmallBody ? admit(most) : std::nullopt) return refusal;
-  message.body.reserve(message.length.value_or(0));
-  if (chunked_ && request_.headers.contains("expect")) {
+  HttpRequest head{.method = std::move(message.method),
+                   .headers = std::move(message.headers),
+                   .fields = std::move(message.fields)};
+  const uint64_t length = message.length.value_or(0);
+  if (auto refusal = intake_.take_head(caller_, std::move(head), message.target, length)) return refusal;
+  message.body.reserve(length);
+  if (chunked_ && intake_.head().headers.contains("expect")) {
     writer_.send("HTTP/1.1 100 Continue\r\n\r\n", "", [](const Result<>&) {});
   }
   return std::nullopt;
 }
 
-std::optional<HttpSession::Refusal> HttpSession::decode_target(const std::string& target) {
-  // A server must also take the absolute form, "https://host/path", which a proxy may pass on.
-  const auto url = target.starts_with('/') ? boost::urls::parse_origin_form(target)
-                                           : boost::urls::parse_absolute_uri(target);
-  if (!url || (url->has_scheme() && !url->has_authority()))
-    return Refusal{400, "invalid", "the path or query is malformed: percent-encode it"};
-  for (auto segment : url->segments()) request_.path.push_back(std::move(segment));
-  for (auto parameter : url->params()) request_.query[parameter.key] = std::move(parameter.value);
-  return std::nullopt;
-}
-
-std::optional<HttpSession::Refusal> HttpSession::check_size(uint64_t size) {
-  if (size <= body_limit_) return std::nullopt;
-  const Error error{Errc::too_large,
-                    fmt::format("this request's body may hold {} bytes at most", body_limit_)};
-  if (options_.on_too_large) options_.on_too_large(request_, error);
-  return Refusal{413, "too_large", error.message};
-}
-
-std::optional<HttpSession::Refusal> HttpSession::admit(uint64_t large_body) {
-  if (!options_.admit || place_) return std::nullopt;
-  Result<std::shared_ptr<void>> place = options_.admit(request_, large_body);
-  if (!place) return Refusal{429, "busy", place.error().message};
-  place_ = std::move(*place);
-  return std::nullopt;
-}
-
 void HttpSession::handle() {
-  if (const auto refusal = admit(0)) return refuse(*refusal, true);
-  request_.body = std::move(reader_.message().body);
-  request_.executor = executor_;
-  request_.place = place_.value_or(nullptr);
-  if (!options_.handled_in_place || !options_.handled_in_place(request_))
-    request_.unread_for = since_last_arrival(stream_->socket().descriptor());
-  request_.caller_has_left = [line = line_] { return line->closed(); };
-  request_.watch_caller = [line = line_] { line->watch(Watch::closely); };
-  const Role role = request_.caller.role;
-  if (steady_now() >= answered_at_ + kLeastRetransmission && request_.method != "GET" &&
-      (role == Role::operator_ || role == Role::host)) {
+  if (const auto refusal = intake_.admit()) return refuse(*refusal, true);
+  const bool is_in_place = intake_.is_handled_in_place();
+  HttpRequest request = intake_.finish(std::move(reader_.message().body), executor_);
+  if (!is_in_place) request.unread_for = since_last_arrival(stream_->socket().descriptor());
+  request.caller_has_left = [line = line_] { return line->closed(); };
+  request.watch_caller = [line = line_] { line->watch(Watch::closely); };
+  if (steady_now() >= answered_at_ + kLeastRetransmission && request.method != "GET" &&
+      caller_.may_change_cluster()) {
     auto probe = lifetime_.guard([this] {
       if (phase_ == Phase::answering && !writer_.busy()) stream_->ping();
       --line_->unsent_probes;
     });
-    request_.watch_caller = [line = line_, executor = executor_, probe] {
+    request.watch_caller = [line = line_, executor = executor_, probe] {
       line->watch(Watch::closely);
       ++line->unsent_probes;
       run_soon(executor, probe);
     };
-    request_.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
+    request.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
   }
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();
   });
   auto respond = reply_to<HttpResponse>([this](HttpResponse response) { answer(std::move(response)); });
-  // The work goes on if the caller leaves, so the place stays taken.
-  options_.handler(std::move(request_), [respond = std::move(respond), place = place_](
-                                            HttpResponse response) { respond(std::move(response)); });
+  intake_.hand_over(std::move(request), std::move(respond));
   watch();
 }
 
-void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
+void HttpSession::refuse(const HttpRefusal& refusal, bool read_whole) {
   phase_ = Phase::answering;
   keep_alive_ = keep_alive_ && read_whole;
-  if (options_.word_refusal) {
-    const HttpRequest* head = request_.method.empty() ? nullptr : &request_;
-    return answer(options_.word_refusal(head, refusal.status, refusal.code, refusal.message));
-  }
-  const nlohmann::json body{{"error", refusal.code}, {"message", refusal.message}};
-  answer({.status = refusal.status, .body = body.dump() + "\n"});
+  answer(intake_.answer_to(refusal));
 }
 
 void HttpSession::answer(HttpResponse response) {
-  request_.method.clear();  // Until the next head has been read.
   line_->watch(Watch::loosely);
   if (response.take_over) return hand_over(response);
   answered_at_ = steady_now();
@@ -307,7 +224,7 @@ void HttpSession::stream_next() {
 }
 
 void HttpSession::answered() {
-  place_.reset();
+  intake_ = HttpIntake(options_);
   source_ = {};
   active_at_ = steady_now();
   // Closing with a refused body unread would reset the connection, and the client might lose the answer.

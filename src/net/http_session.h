@@ -1,40 +1,31 @@
 #pragma once
 
 #include "base/lifetime.h"
-#include "net/http_server.h"
+#include "net/http2_session.h"
 #include "net/http_wire.h"
 
 namespace keel {
 
-// The server's end of one connection. It takes one request at a time.
+// The server's end of one connection. It takes one request at a time, unless the client has chosen HTTP/2.
 class HttpSession {
  public:
-  // `options` outlives it. `close` destroys it.
+  // `options` and `commons` outlive it. `close` destroys it.
   HttpSession(const Executor& executor, const Tls& tls, std::unique_ptr<Socket> socket,
-              const HttpServerOptions& options, std::function<void()> close);
+              const HttpServerOptions& options, Http2Commons& commons, std::function<void()> close);
   ~HttpSession();
 
   // Since when it has been waiting for its client; nothing while it waits for the handler.
   std::optional<Time> idle_since();
+  void drop_streams_idle_since(Time limit);
 
  private:
   enum class Phase : uint8_t { greeting, reading, answering, discarding };
-  struct Refusal {
-    int status;
-    std::string_view code;
-    std::string message;
-  };
-
-  struct Line;
 
   void read();
   void read_later();
-  std::optional<Refusal> take_head();
-  std::optional<Refusal> decode_target(const std::string& target);
-  std::optional<Refusal> check_size(uint64_t size);
-  std::optional<Refusal> admit(uint64_t large_body);
+  HttpIntake::Verdict take_head();
   void handle();
-  void refuse(const Refusal& refusal, bool read_whole = false);
+  void refuse(const HttpRefusal& refusal, bool read_whole = false);
   void answer(HttpResponse response);
   void hand_over(const HttpResponse& response);
   void stream_next();
@@ -47,20 +38,18 @@ class HttpSession {
   const HttpServerOptions& options_;
   const std::function<void()> close_;
   std::unique_ptr<TlsStream> stream_;
-  const std::shared_ptr<Line> line_;
+  const std::shared_ptr<CallerLine> line_;
   HttpReader reader_{*stream_, HttpReader::Kind::request};
   HttpWriter writer_{*stream_};
-  Result<Identity> caller_;
-  std::shared_ptr<const Stranger> stranger_;
+  HttpCaller caller_;
+  std::unique_ptr<Http2Session> http2_;  // If it is set, nothing below is used.
   Phase phase_ = Phase::greeting;
   bool read_pending_ = false;
   Time active_at_;
   Time answered_at_ = active_at_;  // Or opened. The next request was first sent after that.
   uint64_t written_ = 0;
 
-  HttpRequest request_;
-  size_t body_limit_ = 0;
-  std::optional<std::shared_ptr<void>> place_;  // Once the request is admitted.
+  HttpIntake intake_{options_};
   bool keep_alive_ = false;
   bool head_only_ = false;
   bool chunked_ = false;

@@ -35,6 +35,11 @@ void watch_peer(int descriptor, Watch watch) {
   set(IPPROTO_TCP, TCP_KEEPCNT, closely ? kCloseWatch / 1s - 1 : 9);
 }
 
+void reset_at_close(int descriptor, bool reset) {
+  const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
+  ::setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
 void narrow_receive_window(int descriptor) {
   const auto window = static_cast<int>(
       std::clamp<uint64_t>(info_of(descriptor).tcpi_rcv_rtt * kBytesPerMicrosecond, kLeastWindow, INT32_MAX));

@@ -26,6 +26,10 @@ inline constexpr Duration kCloseWatch = 3s;
 
 void watch_peer(int descriptor, Watch watch);
 
+// After an orderly close, even by a process's death, the kernel would go on sending a request until a dead
+// link returns.
+void reset_at_close(int descriptor, bool reset);
+
 // Left alone, the kernel lets tens of megabytes queue for a receiver that is slower than its sender, and
 // nothing can overtake them. This holds the window to what the round trip needs. The kernel widens it
 // again, so repeat it while bulk data flows.

@@ -42,12 +42,17 @@ Expiry expiry_alone(SSL_CTX* context) {
   return expiry;
 }
 
-// gRPC's clients insist on it, and offer nothing else. All others do without.
-int agree_to_http2(SSL*, const unsigned char** chosen, unsigned char* size, const unsigned char* offered,
-                   unsigned offered_size, void*) {
-  if (std::string_view(reinterpret_cast<const char*>(offered), offered_size) != "\2h2")
-    return SSL_TLSEXT_ERR_NOACK;
-  *chosen = offered + 1;
+// A stream that has been marked by `allow_http2` takes it from anyone. Any other is a relay for gRPC, whose
+// clients offer nothing else. Clients of HTTP/1.1 need no answer.
+int agree_to_http2(SSL* session, const unsigned char** chosen, unsigned char* size,
+                   const unsigned char* offered, unsigned offered_size, void*) {
+  constexpr std::string_view kHttp2 = "\2h2";
+  std::string_view rest(reinterpret_cast<const char*>(offered), offered_size);
+  if (SSL_get_app_data(session) == nullptr && rest != kHttp2) return SSL_TLSEXT_ERR_NOACK;
+  // OpenSSL has checked the lengths.
+  while (!rest.empty() && !rest.starts_with(kHttp2)) rest.remove_prefix(1 + static_cast<uint8_t>(rest[0]));
+  if (rest.empty()) return SSL_TLSEXT_ERR_NOACK;
+  *chosen = reinterpret_cast<const unsigned char*>(rest.data()) + 1;
   *size = 2;
   return SSL_TLSEXT_ERR_OK;
 }
@@ -119,7 +124,6 @@ void open_to_anyone(SSL_CTX* context, AsksForCertificate& asks) {
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_alpn_select_cb(context, nullptr, nullptr);
   SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
   // Only a request's Host says which authority counts, so the chain is judged then.
   SSL_CTX_set_cert_verify_callback(

@@ -136,7 +136,10 @@ void TlsStream::connect(const TlsClient& client, Callback<> done) {
     KEEL_ASSERT(SSL_set1_host(session, client.server.c_str()));
     SSL_set_tlsext_host_name(session, client.server.c_str());
   }
-  if (client.http2) SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>("\2h2"), 3);
+  if (client.http2 || client.prefers_http2) {
+    const std::string_view offer = client.http2 ? "\2h2" : "\2h2\10http/1.1";
+    SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>(offer.data()), offer.size());
+  }
   // A ticket stands for the certificate that earned it, which a reload has replaced along with the context.
   if (client.ticket && client.ticket->context.get() == SSL_get_SSL_CTX(session)) {
     // OpenSSL spoils a ticket that it has used, and the caller may need it for several connections.
@@ -155,6 +158,16 @@ void TlsStream::accept(bool give_ticket, Callback<> done) {
   handshake_->done = std::move(done);
   handshake_->is_new_client = give_ticket;  // Other hosts get none.
   stepped(Next::read);
+}
+
+// The context's callback for ALPN looks for the mark.
+void TlsStream::allow_http2() { SSL_set_app_data(session_.get(), this); }
+
+bool TlsStream::speaks_http2() const {
+  const unsigned char* chosen = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session_.get(), &chosen, &size);
+  return std::string_view(reinterpret_cast<const char*>(chosen), size) == "h2";
 }
 
 void TlsStream::handshake() {

@@ -17,7 +17,8 @@ using TlsTicket = std::shared_ptr<const struct ResumableSession>;
 
 struct TlsClient {
   std::string server;  // The address that its certificate must name; empty if the caller checks `peer`.
-  bool http2 = false;
+  bool http2 = false;  // It speaks nothing else.
+  bool prefers_http2 = false;  // It speaks HTTP/1.1 too.
   TlsTicket ticket;
 };
 
@@ -31,6 +32,8 @@ class TlsStream {
   // socket's executor, and nothing else may be called before it.
   void connect(const TlsClient& client, Callback<> done);
   void accept(bool give_ticket, Callback<> done);
+  void allow_http2();  // Before `accept`, for a server of both versions.
+  bool speaks_http2() const;
 
   Result<Identity> peer() const;
   std::vector<std::string> peer_certificates() const;  // Of a client, in DER, its own first.
