@@ -49,6 +49,14 @@ Result<HttpResponse> after_doubt(const HttpCall& call, Kind kind, HttpResponse r
               error.message);
 }
 
+// Reads and requests for guests share a connection.
+HttpCall changes_apart(HttpCall call) {
+  const bool is_for_a_guest =
+      call.method == "PUT" && call.target.find("/inbox/", std::strlen("/v1/vms/")) != std::string::npos;
+  call.on_own_connection = call.method != "GET" && !is_for_a_guest;
+  return call;
+}
+
 bool shows_a_primary(const Json& vm) {
   const std::string state = vm.value("state", "");
   return state != "unknown" && state != "paused";
@@ -113,7 +121,7 @@ HttpCall program_call(std::string method, std::string_view target, const VmSpec&
 class ApiClient::Session {
  public:
   Session(const Profile& profile, const Tls& tls)
-      : hosts_(profile.hosts), http_(context_.get_executor(), tls, {.spare_connections = 0}) {
+      : hosts_(profile.hosts), http_(context_.get_executor(), tls, {.http2 = true, .spare_connections = 0}) {
     for (const auto& [name, address] : hosts_) order_.push_back(address);
     std::ranges::shuffle(order_, std::mt19937(std::random_device()()));
   }
@@ -217,7 +225,8 @@ class ApiClient::Session {
   struct Pending {
     Pending(Session& session, const Address& host, HttpCall call)
         : http(session.http_),
-          id(http.send(host, std::move(call), [this](Result<HttpResponse> r) { result = std::move(r); })) {}
+          id(http.send(host, changes_apart(std::move(call)),
+                       [this](Result<HttpResponse> r) { result = std::move(r); })) {}
     Pending(const Pending&) = delete;
     ~Pending() {
       if (!result) http.cancel(id);

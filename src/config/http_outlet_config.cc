@@ -174,6 +174,7 @@ HttpOutletConfig read_http_outlet(const TomlTable& in) {
   read_headers(in.table("headers"), outlet);
   outlet.timeout = read_seconds(in, "timeout_s", 100ms, 1h, outlet.timeout);
   outlet.idle = read_seconds(in, "idle_s", 0s, 1h, outlet.idle);
+  outlet.http2 = in.get<bool>("http2", outlet.http2);
   return outlet;
 }
 
@@ -190,6 +191,7 @@ std::string to_toml(const HttpOutletConfig& outlet) {
                        toml_quote(terms.key_header), in_seconds(terms.key_lifetime),
                        fmt::join(terms.final_statuses, ", "));
   }
+  if (!outlet.http2) out += "http2 = false\n";
   out += no_effect_line(outlet.terms.no_effect_statuses);
   out += list_line("varying_headers", outlet.terms.varying_headers);
   out += list_line("renewed_headers", outlet.terms.renewed_headers);

@@ -32,6 +32,7 @@ struct HttpOutletConfig {
   CallTerms terms;
   Duration timeout = 60s;
   Duration idle = 1s;
+  bool http2 = true;  // If the service offers it, and has keys.
 };
 
 HttpOutletConfig read_http_outlet(const TomlTable& in);

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 4s;
 // Many VMs send at once after a failover, which is the worst time for every host to need handshakes.
+// A bank with HTTP/2 needs only one.
 constexpr size_t kKeptOpen = 12;
 // A service that asks for longer by mistake is asked again after this long.
 constexpr std::chrono::seconds kLongestPause = 600s;
@@ -58,7 +59,7 @@ class HttpOutlet final : public Outlet {
  public:
   HttpOutlet(const Executor& executor, const Tls& tls, Address bank, const std::string& source)
       : executor_(executor),
-        client_(executor, tls, {.source = source, .least_connections = kKeptOpen}),
+        client_(executor, tls, {.source = source, .http2 = true, .least_connections = kKeptOpen}),
         bank_(std::move(bank)) {
     client_.warm(bank_);
   }

@@ -1,9 +1,7 @@
 #include "outlet/https_pool.h"
 
-#include <sys/socket.h>
-
 #include "net/descriptors.h"
-#include "protocol/calls/call_text.h"
+#include "net/tcp_health.h"
 
 namespace keel {
 namespace {
@@ -13,23 +11,23 @@ constexpr size_t kMostDials = 16;
 constexpr size_t kReadPiece = 16 * KiB;
 constexpr int kReadsPerTurn = 16;
 
-// After an orderly close, even by a process's death, the kernel would go on sending a request until a dead
-// link returns.
-void reset_at_close(const Socket& socket, bool reset) {
-  const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
-  ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
-}
-
 }  // namespace
 
 HttpsPool::HttpsPool(Executor executor, std::shared_ptr<const HttpsService> service, std::string source)
     : executor_(std::move(executor)),
       service_(std::move(service)),
       source_(std::move(source)),
-      most_connections_(descriptor_limit() / 8) {}
+      most_connections_(descriptor_limit() / 8),
+      streams_(executor_, service_, source_, most_connections_ / 8,
+               [this](std::deque<HttpsErrand> errands, std::unique_ptr<TlsStream> stream) {
+                 std::ranges::move(errands, std::back_inserter(waiting_));
+                 stream ? adopt(std::move(stream)) : dispatch();
+               }) {}
 
 void HttpsPool::send(CallRequest request, Permit permit, std::function<void(Attempt)> done) {
-  waiting_.push_back({std::move(request), std::move(permit), std::move(done)});
+  HttpsErrand errand{std::move(request), std::move(permit), std::move(done)};
+  if (streams_.takes(errand.request)) return streams_.send(std::move(errand));
+  waiting_.push_back(std::move(errand));
   dispatch();
 }
 
@@ -57,12 +55,15 @@ void HttpsPool::dial() {
                  TlsClient{.server = address.host, .ticket = ticket_},
                  [this, place](Result<std::unique_ptr<TlsStream>> stream) {
                    dials_.erase(place);
-                   if (!stream) return turn_back(stream.error().message);
-                   const auto connection = idle_.emplace(idle_.end(), std::move(*stream), executor_);
-                   reset_at_close(connection->stream->socket(), true);
-                   await_input(connection);
-                   rest(connection, std::max<Duration>(service_->config.idle, 100ms));
+                   stream ? adopt(std::move(*stream)) : turn_back(stream.error().message);
                  });
+}
+
+void HttpsPool::adopt(std::unique_ptr<TlsStream> stream) {
+  const auto connection = idle_.emplace(idle_.end(), std::move(stream), executor_);
+  reset_at_close(connection->stream->socket().descriptor(), true);
+  await_input(connection);
+  rest(connection, std::max<Duration>(service_->config.idle, 100ms));
 }
 
 void HttpsPool::rest(Place connection, Duration longest) {
@@ -72,7 +73,7 @@ void HttpsPool::rest(Place connection, Duration longest) {
 }
 
 void HttpsPool::close(std::list<Connection>& list, Place connection) {
-  reset_at_close(connection->stream->socket(), false);
+  reset_at_close(connection->stream->socket().descriptor(), false);
   connection->stream->end_output();
   list.erase(connection);
 }
@@ -84,7 +85,7 @@ bool HttpsPool::is_quiet(Connection& connection) {
 }
 
 void HttpsPool::transmit(Place connection) {
-  Errand errand = std::move(waiting_.front());
+  HttpsErrand errand = std::move(waiting_.front());
   waiting_.pop_front();
   const std::string head = service_->head_of(errand.request);
   if (!errand.permit.holds(steady_now())) return errand.done({Delivery::unsent});
@@ -94,11 +95,9 @@ void HttpsPool::transmit(Place connection) {
   connection->reader.emplace(errand.request.method == "HEAD", service_->has_credentials());
   connection->target = std::move(errand.request.target);
   connection->done = std::move(errand.done);
-  const Duration timeout = service_->config.timeout;
-  connection->timer.after(timeout, [this, connection, timeout] {
+  connection->timer.after(service_->config.timeout, [this, connection] {
     Attempt attempt = connection->reader->end(false);
-    attempt.why = fmt::format("the service did not {} within {:g} s",
-                              attempt.status == 0 ? "answer" : "finish its response", to_ms(timeout) / 1000);
+    attempt.why = service_->why_overdue(attempt.status);
     finish(connection, std::move(attempt));
   });
 }
@@ -129,13 +128,7 @@ Attempt HttpsPool::after_break(Connection& connection, const Error& error) {
 }
 
 void HttpsPool::finish(Place connection, Attempt attempt) {
-  if (!attempt.response.empty() &&
-      (find_location(attempt.response.view()) || !service_->credentials.empty())) {
-    std::string text(attempt.response.view());
-    service_->lead_back(text, connection->target);
-    hide_credentials(text, service_->credentials);
-    attempt.response = Bytes(std::move(text));
-  }
+  service_->fit_for_program(attempt, connection->target);
   const bool is_whole = !attempt.response.empty() && !connection->writer.busy();
   std::exchange(connection->done, nullptr)(std::move(attempt));
   if (is_whole && !std::exchange(connection->gave_ticket, true)) ticket_ = connection->stream->ticket();

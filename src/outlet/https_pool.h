@@ -1,4 +1,5 @@
-// The connections to one HTTPS service. Each call has one to itself, which is kept for later calls.
+// The connections to one HTTPS service. A call that cannot share one of HTTP/2 has one to itself, which is
+// kept for later calls.
 #pragma once
 
 #include <deque>
@@ -7,7 +8,7 @@
 #include "base/lifetime.h"
 #include "net/http_wire.h"
 #include "net/tls_dial.h"
-#include "outlet/https_service.h"
+#include "outlet/https_streams.h"
 #include "outlet/response_reader.h"
 
 namespace keel {
@@ -20,11 +21,6 @@ class HttpsPool {
   void send(CallRequest request, Permit permit, std::function<void(Attempt)> done);
 
  private:
-  struct Errand {
-    CallRequest request;
-    Permit permit;
-    std::function<void(Attempt)> done;
-  };
   struct Connection {
     Connection(std::unique_ptr<TlsStream> opened, const Executor& executor)
         : stream(std::move(opened)), timer(executor) {}
@@ -44,6 +40,7 @@ class HttpsPool {
   void dispatch();
   void turn_back(const std::string& why);
   void dial();
+  void adopt(std::unique_ptr<TlsStream> stream);
   void rest(Place connection, Duration longest);
   static void close(std::list<Connection>& list, Place connection);
   static bool is_quiet(Connection& connection);
@@ -58,10 +55,11 @@ class HttpsPool {
   const std::string source_;
   const size_t most_connections_;
   TlsTicket ticket_;
-  std::deque<Errand> waiting_;  // Only while there are dials.
+  std::deque<HttpsErrand> waiting_;  // Only while there are dials.
   std::list<std::optional<TlsDial>> dials_;
   std::list<Connection> idle_;  // The most recently used is last.
   std::list<Connection> busy_;
+  HttpsStreams streams_;
 };
 
 }  // namespace keel

@@ -140,20 +140,41 @@ bool HttpsService::asks_for_token(const CallRequest& request) const {
          std::ranges::count(barred_paths, plainest_path(config.path + request.target)) > 0;
 }
 
-std::string HttpsService::head_of(const CallRequest& request) const {
+std::string HttpsService::path_of(const CallRequest& request) const {
   const std::string target = config.path + request.target;
-  std::string head = fmt::format("{} {}{} HTTP/1.1\r\nHost: {}\r\n", request.method,
-                                 target.starts_with('/') ? "" : "/", target, config.authority);
-  const auto add = [&](const CallField& field) {
-    head.append(field.name).append(": ").append(field.value).append("\r\n");
-  };
-  std::ranges::for_each(fields, add);
+  return target.starts_with('/') ? target : '/' + target;
+}
+
+std::vector<CallField> HttpsService::fields_of(const CallRequest& request) const {
+  std::vector<CallField> all = fields;
   for (const CallField& field : request.fields) {
-    if (std::ranges::none_of(fields, [&](const CallField& own) { return own.is(field.name); })) add(field);
+    if (std::ranges::none_of(fields, [&](const CallField& own) { return own.is(field.name); }))
+      all.push_back(field);
   }
   if (!request.body.empty() || !request.only_reads())
-    add({"Content-Length", std::to_string(request.body.size())});
+    all.push_back({"Content-Length", std::to_string(request.body.size())});
+  return all;
+}
+
+std::string HttpsService::head_of(const CallRequest& request) const {
+  std::string head =
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.method, path_of(request), config.authority);
+  for (const auto& [name, value] : fields_of(request))
+    head.append(name).append(": ").append(value).append("\r\n");
   return head += "\r\n";
+}
+
+std::string HttpsService::why_overdue(uint32_t status) const {
+  return fmt::format("the service did not {} within {:g} s", status == 0 ? "answer" : "finish its response",
+                     to_ms(config.timeout) / 1000);
+}
+
+void HttpsService::fit_for_program(Attempt& attempt, const std::string& target) const {
+  if (attempt.response.empty() || (!find_location(attempt.response.view()) && credentials.empty())) return;
+  std::string text(attempt.response.view());
+  lead_back(text, target);
+  hide_credentials(text, credentials);
+  attempt.response = Bytes(std::move(text));
 }
 
 void HttpsService::lead_back(std::string& response, const std::string& target) const {

@@ -12,7 +12,11 @@ struct HttpsService {
   // No error shows a credential.
   static Result<HttpsService> load(const HttpOutletConfig& config);
 
-  std::string head_of(const CallRequest& request) const;
+  std::string path_of(const CallRequest& request) const;
+  std::vector<CallField> fields_of(const CallRequest& request) const;  // All but Host.
+  std::string head_of(const CallRequest& request) const;               // In HTTP/1.1.
+  std::string why_overdue(uint32_t status) const;                      // Which is 0 if none has come.
+  void fit_for_program(Attempt& attempt, const std::string& target) const;
   // Makes the Location of a response mean to the program what it meant to the service.
   void lead_back(std::string& response, const std::string& target) const;
   bool has_credentials() const { return !credentials.empty() || config.oauth; }
