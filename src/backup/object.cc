@@ -53,6 +53,8 @@ std::string encode(const Description& description) {
            {"runs", description.runs},
            {"hostnames", description.hostnames},
            {"edition", description.edition}};
+  if (description.network != network::Rules{})
+    out["network"] = json::parse(network::encode_rules(description.network));
   if (description.latest_ms != 0) out["latest_ms"] = description.latest_ms;
   if (description.namesakes) {
     json& ids = out["namesakes"] = json::array();
@@ -71,6 +73,11 @@ Result<Description> decode_description(std::string_view text) {
                             .hostnames = in.at("hostnames"),
                             .edition = in.value("edition", ""),
                             .latest_ms = in.value("latest_ms", int64_t{0})};
+    if (in.contains("network")) {
+      Result<network::Rules> rules = network::decode_rules(in.at("network").dump());
+      if (!rules) return pass_on(rules);
+      description.network = std::move(*rules);
+    }
     if (!in.contains("namesakes")) return description;
     description.namesakes.emplace();
     for (const json& id : in.at("namesakes"))

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "backup/keys.h"
+#include "protocol/network/rules.h"
 #include "protocol/wire/backups.h"
 #include "protocol/wire/checkpoint.h"
 
@@ -34,6 +35,7 @@ struct Description {
   std::string prefer_site;
   bool runs = true;
   Hostnames hostnames;
+  network::Rules network;
 
   // The rest is what the sender knew, and is no part of the VM. Objects of 0.5.0 lack it.
   std::string edition;                      // A later description of the VM sorts higher.
@@ -41,8 +43,8 @@ struct Description {
   int64_t latest_ms = 0;  // It may have been cut as late as this, where clocks were in dispute.
 
   bool operator==(const Description& other) const {
-    return std::tie(sizes, labels, prefer_site, runs, hostnames) ==
-           std::tie(other.sizes, other.labels, other.prefer_site, other.runs, other.hostnames);
+    return std::tie(sizes, labels, prefer_site, runs, hostnames, network) ==
+           std::tie(other.sizes, other.labels, other.prefer_site, other.runs, other.hostnames, other.network);
   }
 };
 

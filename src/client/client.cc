@@ -404,6 +404,7 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
   if (spec.concurrency != 0) create.target += fmt::format("&concurrency={}", spec.concurrency);
   if (!spec.prefer_site.empty()) create.target += "&prefer_site=" + url_escape(spec.prefer_site);
   if (spec.key_room_mib != 0) create.target += fmt::format("&key_room_mib={}", spec.key_room_mib);
+  create.target += spec.network.parameters();
   if (!spec.hosts.empty())
     create.target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
   return session_->ask_any(create, Kind::repeatable, spec.program)
@@ -444,6 +445,18 @@ Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> mem
 
 Result<Json> ApiClient::prefer_site(std::string_view vm, std::string_view site) {
   return json("POST", vm_target(vm) + "/prefer-site?site=" + url_escape(site));
+}
+
+std::string NetworkSpec::parameters() const {
+  return (listen ? "&listen=" + url_escape(to_text(*listen)) : "") +
+         (connect ? "&connect=" + url_escape(to_text(*connect)) : "") +
+         (address ? "&address=" + url_escape(*address) : "");
+}
+
+Result<Json> ApiClient::set_network(std::string_view vm, const NetworkSpec& network) {
+  std::string query = network.parameters();
+  if (!query.empty()) query.front() = '?';
+  return json("POST", vm_target(vm) + "/network" + query);
 }
 
 Result<Json> ApiClient::set_concurrency(std::string_view vm, uint32_t concurrency) {

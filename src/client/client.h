@@ -18,6 +18,16 @@ struct Declarations {
   std::optional<std::string> safe_to_end;        // "between-requests" or "on-exit", or empty for neither.
 };
 
+// Rules are as the options --listen and --connect take them. Each stays as it is unless it is given.
+struct NetworkSpec {
+  std::optional<std::vector<std::string>> listen;
+  std::optional<std::vector<std::string>> connect;
+  std::optional<std::string> address;  // "auto", or one of the cluster's prefix.
+
+  bool empty() const { return !listen && !connect && !address; }
+  std::string parameters() const;  // Each begins with "&".
+};
+
 struct VmSpec {
   std::string name;
   std::string program;  // The executable's bytes.
@@ -41,6 +51,7 @@ struct VmSpec {
   Declarations declarations;
   std::string prefer_site;    // Empty for none. A restart ignores it.
   uint64_t key_room_mib = 0;  // A restart ignores it.
+  NetworkSpec network;        // Likewise.
 };
 
 struct RestartOptions {
@@ -120,6 +131,7 @@ class ApiClient {
   Result<Addressee> identify(std::string_view vm, std::string_view client, Duration timeout);
   Result<Json> set_concurrency(std::string_view vm, uint32_t concurrency);
   Result<Json> prefer_site(std::string_view vm, std::string_view site);  // Empty for none.
+  Result<Json> set_network(std::string_view vm, const NetworkSpec& network);
   // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
                        Duration timeout = 300s, const HttpFields& parameters = {},

@@ -45,6 +45,27 @@ TEST_P(NamesakesTest, IfNeitherRecordKnowsOfTheOtherTheHigherGenerationHasTheNam
 // The other host's report is read first, and then last.
 INSTANTIATE_TEST_SUITE_P(EitherOrder, NamesakesTest, testing::Values("0", "z"));
 
+TEST(RebuildPlan, TheLatestNetworkRulesCountWhoeverHasThem) {
+  const auto rules = [](const char* port) { return network::parse_rules({port}, {}).value(); };
+  const auto rebuilt = [&](Revision stored_at) {
+    std::map<HostId, std::string> racks;
+    std::map<HostId, HostReport> reports;
+    for (const char* host : {"a", "b", "c"}) {
+      racks[{host}] = host;
+      reports[{host}].replicas = {{"vm", {7}, {racks.size() + 1}, {3}, {3}}};
+    }
+    reports[{"b"}].replicas[0].rules_change = {{3}, 20, rules("20")};
+    reports[{"c"}].replicas[0].rules_change = {{2}, 90, rules("90")};
+    reports[{"a"}].records = {
+        {.name = "vm", .id = {7}, .generation = {3}, .goal = {.network = rules("1")}, .revision = stored_at}};
+    return parse_record(plan_rebuild({}, racks, reports, {}).value().writes.at(0).value, 1)
+        .value()
+        .goal.network;
+  };
+  EXPECT_EQ(rebuilt(19), rules("20"));
+  EXPECT_EQ(rebuilt(21), rules("1"));
+}
+
 TEST(RebuildPlan, ADamagedLongestLogLosesItsVoteOnlyToATrustedMajority) {
   const std::vector<Seat> members{{{"a"}, {2}}, {{"b"}, {3}}, {{"c"}, {4}}};
   for (const auto& [says_suspect, life] : {std::pair(false, Life{1}), {true, Life{1}}, {false, Life{}}}) {

@@ -266,6 +266,7 @@ std::optional<backup::Source> Backups::watch(Watched& watched, ImageProgress ima
   backup::Description description{images.sizes, record->goal.labels, record->goal.prefer_site,
                                   record->goal.run};
   description.labels.erase(kRolloutLabel);
+  description.network = record->goal.network;
   description.edition = fmt::format("{:016x}{:016x}", record->generation.value, record->revision);
   return backup::Source{std::move(images), watched.reader,         record->holder,
                         record->revision,  std::move(description), record->buried};

@@ -43,6 +43,7 @@ struct NewVm {
   std::string delete_mark;   // The name's, as the create first read it (records/names.h).
   uint32_t concurrency = 0;  // 0 for the default.
   network::Rules network;    // With no address: that needs the VM's id (control/addresses.h).
+  bool stopped = false;
 
   // Makes `recorded`: the image, and then the changes that record the program. Node::create sees to this, but
   // copying a large image on the core thread would cost the host's VMs their leases.

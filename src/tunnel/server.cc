@@ -57,7 +57,7 @@ class Server::End final : network::TunnelMouth {
     if (!guest) return close(guest.error());
     phase_ = Phase::open;
     deadline_.cancel();
-    channel_.send(to_frame(Welcome{vm_, *guest, network::tunnel_source(id_.session)}));
+    channel_.send(to_frame(Welcome{vm_, *guest, id_.source()}));
   }
 
   void send(Bytes packets) override {

@@ -59,8 +59,8 @@ class TunnelServer : public testing::Test {
     ASSERT_EQ(next_frame().kind, Kind::welcome);
   }
   static Frame syn() {
-    return {Kind::packets, batch({network::test::packet({network::tunnel_source(7), 1},
-                                                        {network::test::kGuest, 80}, tcp::kSyn)})};
+    return {Kind::packets,
+            batch({network::test::packet({kTunnel.source(), 1}, {network::test::kGuest, 80}, tcp::kSyn)})};
   }
 
   boost::asio::io_context context_;

@@ -44,12 +44,22 @@ bool Splice::take(std::string_view bytes) {
 bool Splice::work() {
   is_stirred_ = false;
   if (to_local_ == Flow::open) to_local_ = write_local();
-  if (to_local_ == Flow::broken || connection_->failure()) return false;
+  if (to_local_ == Flow::broken) return false;
+  if (connection_->failure()) return connection_->peer_finished() && outlast_failure();
   if (from_local_ == Flow::open) from_local_ = read_local();
   if (from_local_ == Flow::broken) return false;
   if (from_local_ == Flow::open || to_local_ == Flow::open) return true;
   // Both have ended in order. The stack and the kernel each go on delivering what they have.
   std::exchange(connection_, nullptr)->close();
+  set_linger(*socket_, {});
+  return false;
+}
+
+// The guest had ended its side in order, as a restart does before it forgets the connection. So a slow reader
+// still gets every byte and the end. Linux resets the socket if its program has written more, or does so
+// later.
+bool Splice::outlast_failure() {
+  if (to_local_ == Flow::open) return true;
   set_linger(*socket_, {});
   return false;
 }
@@ -73,7 +83,7 @@ Splice::Flow Splice::write_local() {
       });
     }
   }
-  if (!unwritten_.empty() || !connection_->peer_finished() || connection_->failure()) return Flow::open;
+  if (!unwritten_.empty() || !connection_->peer_finished()) return Flow::open;
   return ::shutdown(socket_->descriptor(), SHUT_WR) == 0 ? Flow::ended : Flow::broken;
 }
 

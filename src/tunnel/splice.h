@@ -35,6 +35,7 @@ class Splice final : public tcp::User {
   void changed() override { stir(); }
   void stir();
   Flow read_local();
+  bool outlast_failure();
   Flow write_local();
 
   const std::unique_ptr<Socket> socket_;

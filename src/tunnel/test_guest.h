@@ -28,6 +28,8 @@ class Guest final : tcp::Listener {
   Bytes run(Time now);  // Gives its next epoch's batch.
   Time deadline() const { return stack_.deadline(); }
 
+  void abort_all() { stack_.abort_all(); }
+  tcp::Connection& first_connection() { return *sockets_.front().connection; }
   uint64_t acknowledged_bytes() const;  // On its open connections.
   const tcp::Totals& totals() const { return stack_.totals(); }
   // For each socket that is over: its failure, or how many bytes it read.

@@ -49,6 +49,7 @@ Result<AddressPlan> AddressPlan::decode(std::string_view text) {
       if (!plan.is_used(address_in(address)))
         throw std::invalid_argument("a VM has an address that was never given");
     }
+    plan.era_ = {stored_json::take_or(object, "era", plan.era_.value)};
     plan.unknown_ = stored_json::to_unknown(object);
     return plan;
   } catch (const std::exception& error) {
@@ -57,7 +58,7 @@ Result<AddressPlan> AddressPlan::decode(std::string_view text) {
 }
 
 std::string AddressPlan::encode() const {
-  json known{{"format", kFormat}, {"used", json::array()}, {"vms", json::object()}};
+  json known{{"format", kFormat}, {"era", era_.value}, {"used", json::array()}, {"vms", json::object()}};
   if (prefix_) known["prefix"] = to_text(*prefix_);
   for (const auto& [first, last] : used_)
     known["used"].push_back(json::array({to_text(first), to_text(last)}));
@@ -85,7 +86,8 @@ Result<Ipv4> AddressPlan::give(VmId vm, std::optional<Ipv4> wanted, const Cluste
     if (wanted.value_or(own->second) == own->second) return own->second;
     return fail(Errc::conflict, "the VM already has the address {}", to_text(own->second));
   }
-  if (!prefix_) return fail(Errc::conflict, "the cluster has no prefix for VMs' addresses");
+  if (!prefix_)
+    return fail(Errc::conflict, "the cluster has no prefix for VMs' addresses: see `keel network set`");
   if (addresses_.size() >= kMostVms)
     return fail(Errc::too_large, "{} VMs at most may have addresses", kMostVms);
   const std::optional<Ipv4> address = wanted ? wanted : first_unused(cluster);
@@ -105,6 +107,21 @@ Result<Ipv4> AddressPlan::give(VmId vm, std::optional<Ipv4> wanted, const Cluste
     return fail(Errc::too_large, "the used addresses are too scattered: take the next one in their place");
   note_used(*address);
   return addresses_[vm] = *address;
+}
+
+void AddressPlan::follow(const std::map<VmId, Ipv4>& live) {
+  std::erase_if(addresses_, [&](const auto& each) { return !live.contains(each.first); });
+  for (const auto& [vm, address] : live) {
+    if (address != 0) note_used(addresses_[vm] = address);
+  }
+}
+
+Result<> AddressPlan::resume_from(Ipv4 first, Era present) {
+  if (!prefix_ || !is_inside(*prefix_, first))
+    return fail(Errc::invalid, "{} is not an address of the prefix", to_text(first));
+  for (Ipv4 address = prefix_->first + 1; address < first; ++address) note_used(address);
+  era_ = present;
+  return {};
 }
 
 std::optional<Ipv4> AddressPlan::first_unused(const ClusterAddresses& cluster) const {

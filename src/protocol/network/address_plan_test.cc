@@ -32,8 +32,7 @@ TEST_F(Plan, AutoNeverGivesAnAddressAgain) {
   ASSERT_EQ(set_prefix("10.40.0.0/29"), "set");
   EXPECT_EQ(give(1), "10.40.0.1");
   EXPECT_EQ(give(2, "10.40.0.3"), "10.40.0.3");
-  plan_.take_back(VmId{1});
-  plan_.take_back(VmId{2});
+  plan_.follow({});
   cluster_.insert(ip("10.40.0.5"));
   EXPECT_EQ(give(3), "10.40.0.2");
   EXPECT_EQ(give(4), "10.40.0.4");
@@ -42,13 +41,14 @@ TEST_F(Plan, AutoNeverGivesAnAddressAgain) {
 
   // Not even after a spell with another prefix.
   cluster_.erase(ip("10.40.0.5"));
-  for (const uint64_t vm : {3, 4, 5}) plan_.take_back(VmId{vm});
+  plan_.follow({});
   ASSERT_EQ(set_prefix("10.50.0.0/24"), "set");
   ASSERT_EQ(set_prefix("10.40.0.0/24"), "set");
   EXPECT_EQ(give(6), "10.40.0.5");
   EXPECT_EQ(give(7), "10.40.0.7");
-  EXPECT_EQ(plan_.encode(), R"({"format":1,"prefix":"10.40.0.0/24","used":[["10.40.0.1","10.40.0.7"]],)"
-                            R"("vms":{"0000000000000006":"10.40.0.5","0000000000000007":"10.40.0.7"}})");
+  EXPECT_EQ(plan_.encode(),
+            R"({"era":1,"format":1,"prefix":"10.40.0.0/24","used":[["10.40.0.1","10.40.0.7"]],)"
+            R"("vms":{"0000000000000006":"10.40.0.5","0000000000000007":"10.40.0.7"}})");
 }
 
 TEST_F(Plan, ACopyGetsNoAddressWhileItsOriginalHasIt) {
@@ -58,8 +58,21 @@ TEST_F(Plan, ACopyGetsNoAddressWhileItsOriginalHasIt) {
   EXPECT_EQ(give(1, "10.40.0.1"), "10.40.0.1");
   EXPECT_THAT(give(1, "10.40.0.2"), HasSubstr("already has"));
   EXPECT_THAT(give(2, "10.40.0.1"), HasSubstr("another VM has"));
-  plan_.take_back(VmId{1});
+  plan_.follow({{VmId{1}, 0}, {VmId{2}, 0}});  // The first one's record has yet to get it.
+  EXPECT_THAT(give(2, "10.40.0.1"), HasSubstr("another VM has"));
+  plan_.follow({{VmId{2}, 0}});
   EXPECT_EQ(give(2, "10.40.0.1"), "10.40.0.1");
+}
+
+TEST_F(Plan, LearnsFromTheRecordsWhatARebuildHasLost) {
+  ASSERT_EQ(set_prefix("10.40.0.0/24"), "set");
+  plan_.follow({{VmId{1}, ip("10.40.0.9")}});
+  EXPECT_THAT(give(2, "10.40.0.9"), HasSubstr("another VM has"));
+  EXPECT_FALSE(plan_.knows_all_used(Era{2}));
+  EXPECT_FALSE(plan_.resume_from(ip("10.41.0.9"), Era{2}));
+  ASSERT_TRUE(plan_.resume_from(ip("10.40.0.9"), Era{2}));
+  EXPECT_EQ(give(2), "10.40.0.10");
+  EXPECT_TRUE(AddressPlan::decode(plan_.encode())->knows_all_used(Era{2}));
 }
 
 TEST_F(Plan, RefusesWhatNoVmCanHave) {
@@ -80,13 +93,13 @@ TEST_F(Plan, TheLargestFitsInOneValue) {
     ASSERT_TRUE(plan_.give(VmId{vm + 1}, scattered(vm), {}));
   EXPECT_LT(plan_.encode().size(), 384 * KiB);
   EXPECT_THAT(give(0), HasSubstr("VMs at most"));
-  plan_.take_back(VmId{1});
+  plan_.follow({});
   EXPECT_THAT(give(0, "100.100.0.9"), HasSubstr("too scattered"));
   EXPECT_EQ(give(0), "100.100.0.1");
 }
 
 TEST(StoredPlan, KeepsLaterFieldsAndRefusesDamage) {
-  const std::string later = R"({"format":1,"later":true,"used":[],"vms":{}})";
+  const std::string later = R"({"era":1,"format":1,"later":true,"used":[],"vms":{}})";
   EXPECT_EQ(AddressPlan::decode(later)->encode(), later);
   for (const char* text :
        {"{}", R"({"format":2,"used":[],"vms":{}})", R"({"format":1,"used":[],"vms":{"1":"10.0.0.1"}})",

@@ -399,7 +399,7 @@ TEST_F(NetworkDevice, FloodsAreRationedBothWaysAndWriteNothing) {
 }
 
 TEST_F(NetworkDevice, ATunnelKeepsItsConnectionsFromHostToHostAndThroughAFailover) {
-  const tcp::Endpoint client{tunnel_source(7), 50000};
+  const tcp::Endpoint client{kTunnel.source(), 50000};
   EXPECT_THAT(receive({packet(client, kListener, kSyn)}, kNear, kTunnel), IsEmpty());
   attach(kTunnel, kNear);
   ASSERT_THAT(receive({packet(client, kListener, kSyn)}, kNear, kTunnel), SizeIs(1));

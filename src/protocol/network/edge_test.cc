@@ -63,7 +63,7 @@ TEST_F(TheEdge, PassesEachVmsPacketsToItsPrimaryAndDropsTheRestInSilence) {
   arrive(batch({to_vm(1, "one"), to_vm(3, "nobody's"), to_vm(2, "two"), "junk", to_vm(1, "three"),
                 packet(at("10.9.0.1", 1), {kGuest, 81}, tcp::kSyn),
                 packet(at("10.9.1.1", 1), {kGuest, 80}, tcp::kAck),
-                packet({tunnel_source(7), 1}, {kGuest, 80}, tcp::kSyn)}));
+                packet({kTunnel.source(), 1}, {kGuest, 80}, tcp::kSyn)}));
   EXPECT_THAT(seen(), ElementsAre("1 at a: one", "1 at a: three", "2 at b: two"));
 }
 
@@ -151,7 +151,7 @@ TEST_F(TheEdge, ATunnelFollowsItsVm) {
   EXPECT_EQ(open(mouth), kGuest);
   edge_.from_tunnel(
       VmId{1}, kTunnel,
-      batch({to_vm(1, "forged"), packet({tunnel_source(7), 1}, {kGuest, 80}, tcp::kAck, "in")}));
+      batch({to_vm(1, "forged"), packet({kTunnel.source(), 1}, {kGuest, 80}, tcp::kAck, "in")}));
   edge_.on(Outbound{VmId{1}, Generation{1}, kTunnel, batch({"out"})});
   edge_.on(Outbound{VmId{1}, Generation{1}, {7, "client:other"}, batch({"another's"})});
   announce(1, "a", 1);

@@ -5,10 +5,8 @@
 namespace keel::network {
 namespace {
 
-constexpr std::string_view kOperator = "operator:";
-
 bool is_among(const std::string& holder, const Holders& holders) {
-  return holder.starts_with(kOperator) || std::ranges::count(holders, holder) > 0;
+  return is_operator(holder) || std::ranges::count(holders, holder) > 0;
 }
 
 // Stacks differ on whether a SYN with a FIN or a reset opens a connection, so it could slip past the rules.
@@ -51,7 +49,7 @@ Way Filter::way_to(std::string_view name) const {
 }
 
 bool Filter::admits(const Ends& ends, const TunnelId& tunnel) const {
-  if (tunnel) return ends.peer == tunnel_source(tunnel.session) && may_enter_at(tunnel.holder, ends.port);
+  if (tunnel) return ends.peer == tunnel.source() && may_enter_at(tunnel.holder, ends.port);
   const auto has_peer = [&](Prefix prefix) { return prefix.contains(ends.peer); };
   return may_meet(ends.peer) && std::ranges::any_of(rules_.listen, [&](const ListenRule& rule) {
            return rule.port == ends.port && std::ranges::any_of(rule.from, has_peer);
@@ -100,16 +98,15 @@ Result<> Filter::check_tunnel(const std::string& holder, const TunnelUses& uses)
   if (uses.ports.empty() && uses.targets.empty())
     return fail(Errc::invalid, "a tunnel needs a port or a target");
   // The refusal is the same whether or not there is a rule for others, so it tells a client nothing of those.
-  const bool is_operator = holder.starts_with(kOperator);
   for (const uint16_t port : uses.ports) {
     if (!may_enter_at(holder, port))
       return fail(Errc::forbidden, "the VM has no rule --listen {}{}", port,
-                  is_operator ? "" : ":from=" + holder);
+                  is_operator(holder) ? "" : ":from=" + holder);
   }
   for (const Target& target : uses.targets) {
     if (may_answer_for(holder, target)) continue;
     return fail(Errc::forbidden, "the VM has no rule --connect {}:via={}", to_text(target),
-                is_operator ? "tunnel" : holder);
+                is_operator(holder) ? "tunnel" : holder);
   }
   return {};
 }

@@ -29,7 +29,7 @@ TEST(Filter, AllowsNothingByDefault) {
     const Filter filter(rules({}, {}, address), 0, {});
     EXPECT_FALSE(opens(filter, ip("10.9.0.1"), 80));
     EXPECT_FALSE(passes(filter, packet(at("10.9.0.1", 80), {kGuest, 40000}, tcp::kAck)));
-    EXPECT_FALSE(opens(filter, tunnel_source(7), 80, kOperators));
+    EXPECT_FALSE(opens(filter, kOperators.source(), 80, kOperators));
     EXPECT_FALSE(dials(filter, ip("10.9.0.1"), 80, true));
     EXPECT_EQ(filter.way_to("bank.example"), Way::none);
   }
@@ -67,7 +67,7 @@ TEST(Filter, NoRuleOrNameOpensTheWayToSpecialAddresses) {
   for (const Ipv4 address :
        {ip("0.0.0.0"), ip("0.1.2.3"), ip("127.0.0.1"), ip("127.255.255.254"), ip("169.254.169.254"),
         ip("224.0.0.1"), ip("239.255.255.255"), ip("255.255.255.255"), ip("10.0.0.1"), kGuest, kUnroutedGuest,
-        tunnel_source(7), stand_in_for("bank.example")}) {
+        kOperators.source(), stand_in_for("bank.example")}) {
     SCOPED_TRACE(to_text(address));
     EXPECT_FALSE(opens(filter, address, 80));
     EXPECT_FALSE(passes(filter, packet({address, 81}, {kGuest, 40000}, tcp::kAck)));
@@ -79,7 +79,7 @@ TEST(Filter, NoRuleOrNameOpensTheWayToSpecialAddresses) {
 TEST(Filter, NothingReachesTheHttpPort) {
   const Filter filter(rules({"8080:from=10.9.0.0/24"}, {"10.9.0.1:443"}), 8080, {});
   EXPECT_FALSE(opens(filter, ip("10.9.0.1"), 8080));
-  EXPECT_FALSE(opens(filter, tunnel_source(7), 8080, kOperators));
+  EXPECT_FALSE(opens(filter, kOperators.source(), 8080, kOperators));
   EXPECT_FALSE(filter.check_tunnel(kOperators.holder, {{8080}}));
   EXPECT_EQ(filter.rule_to_dial({ip("10.9.0.1"), 443, 8080}, {}), nullptr);
 }
@@ -88,7 +88,7 @@ TEST(Filter, AVmWithNoAddressHasOnlyTunnels) {
   const Filter filter(
       rules({"80:from=10.9.0.0/24"}, {"bank.example:443", "10.9.0.1:22", "10.8.0.0/24:22"}, 0), 0, {});
   EXPECT_FALSE(opens(filter, ip("10.9.0.1"), 80));
-  EXPECT_TRUE(opens(filter, tunnel_source(7), 80, kOperators));
+  EXPECT_TRUE(opens(filter, kOperators.source(), 80, kOperators));
   EXPECT_EQ(filter.way_to("bank.example"), Way::tunnel);
   EXPECT_TRUE(dials(filter, stand_in_for("bank.example"), 443));
   EXPECT_FALSE(dials(filter, ip("10.9.0.2"), 443, true));
@@ -119,9 +119,10 @@ TEST(Filter, ATunnelNeedsAnOperatorOrAHolderThatTheRuleNames) {
   for (const char* other : {"client:branch-2", "client:operator", "viewer:branch", "host:h1", ""})
     EXPECT_FALSE(may(other, {80})) << other;
 
-  EXPECT_TRUE(opens(filter, tunnel_source(8), 80, kBranch));
-  EXPECT_FALSE(opens(filter, tunnel_source(8), 81, kBranch));
-  EXPECT_FALSE(opens(filter, tunnel_source(7), 80, kBranch));
+  EXPECT_TRUE(opens(filter, kBranch.source(), 80, kBranch));
+  EXPECT_FALSE(opens(filter, kBranch.source(), 81, kBranch));
+  EXPECT_FALSE(opens(filter, tunnel_source(kBranch.session, true), 80, kBranch));
+  EXPECT_FALSE(opens(filter, kOperators.source(), 80, kBranch));
   EXPECT_FALSE(opens(filter, ip("10.9.0.1"), 80, kBranch));
 }
 

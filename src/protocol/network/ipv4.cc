@@ -22,6 +22,7 @@ constexpr std::array kSpecial{Special{{0x00000000, 8}, "unspecified"}, Special{{
 
 constexpr Prefix kTunnelSources{0xf1000000, 8};
 constexpr Prefix kStandIns{0xf2000000, 8};
+constexpr Prefix kOperatorsSources{0xf3000000, 8};
 
 // A leading zero is refused, since some programs read it as octal.
 std::optional<uint32_t> decimal(std::string_view text, uint32_t most) {
@@ -92,7 +93,9 @@ std::string_view why_special(Prefix prefix) {
   return {};
 }
 
-Ipv4 tunnel_source(uint64_t session) { return within(kTunnelSources, hash64("", session)); }
+Ipv4 tunnel_source(uint64_t session, bool is_operators) {
+  return within(is_operators ? kOperatorsSources : kTunnelSources, hash64("", session));
+}
 
 Ipv4 stand_in_for(std::string_view name) { return within(kStandIns, hash64(name)); }
 

@@ -40,9 +40,9 @@ using ClusterAddresses = std::set<Ipv4>;
 // only inside guests and tunnels, so they hide no address that a guest may need. Guests keep them in their
 // memory, so neither they nor the two functions may change.
 inline constexpr Ipv4 kUnroutedGuest = 0xf0000001;  // Of each VM that has no address of its own.
-// The source of the connections that come in by a tunnel. It depends on nothing but the tunnel's session, so
-// every host assigns the same. Two tunnels may share one, and a VM still tells their connections apart.
-Ipv4 tunnel_source(uint64_t session);
+// The source of the connections that come in by a tunnel. Every host assigns the same. Two tunnels may share
+// one, and a VM still tells their connections apart. The guest's kernel shows an operator's as loopback.
+Ipv4 tunnel_source(uint64_t session, bool is_operators);
 // What a guest is told for a name that it reaches by a tunnel.
 Ipv4 stand_in_for(std::string_view name);
 

@@ -15,6 +15,7 @@ struct TunnelId {
   std::string holder;
 
   explicit operator bool() const { return session != 0; }
+  Ipv4 source() const { return tunnel_source(session, is_operator(holder)); }
   auto operator<=>(const TunnelId&) const = default;
 };
 

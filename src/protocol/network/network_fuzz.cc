@@ -76,7 +76,7 @@ class World {
 
   tcp::Endpoint endpoint() {
     static const std::array<Ipv4, 8> kAddresses{
-        kGuest, kClient, kHost, kBank, 0x7f000001, 0x0a070001, tunnel_source(7), stand_in_for("queue")};
+        kGuest, kClient, kHost, kBank, 0x7f000001, 0x0a070001, kTunnel.source(), stand_in_for("queue")};
     constexpr std::array<uint16_t, 4> kPorts{kOpenPort, kHttpPort, kBankPort, 40000};
     const uint8_t choice = byte();
     return {kAddresses[choice % 8], kPorts[choice / 8 % 4]};
@@ -116,7 +116,7 @@ class World {
 
   static bool may_call_in(tcp::Endpoint peer, tcp::Endpoint guest, bool by_tunnel) {
     const bool is_client = peer.address >> 8 == kClient >> 8 && peer.address != kHost;
-    return guest.port == kOpenPort && (by_tunnel ? peer.address == tunnel_source(7) : is_client);
+    return guest.port == kOpenPort && (by_tunnel ? peer.address == kTunnel.source() : is_client);
   }
   static bool may_call_out(tcp::Endpoint peer, tcp::Endpoint guest, bool by_tunnel) {
     return guest.port != kHttpPort &&

@@ -9,6 +9,7 @@ namespace keel::network {
 
 // A holder is a certificate's role and name, as in "client:branch-7".
 using Holders = std::vector<std::string>;
+inline bool is_operator(std::string_view holder) { return holder.starts_with("operator:"); }
 
 // "6379", or "9878:from=10.9.0.0/24,10.8.0.7,client:branch-7".
 struct ListenRule {

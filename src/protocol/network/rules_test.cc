@@ -130,7 +130,8 @@ TEST(Rules, AreStoredAsJsonThatKeepsLaterFields) {
 
 // Guests keep these in their memory, and commands of other releases compute them too.
 TEST(TunnelAddresses, NeverChange) {
-  EXPECT_EQ(to_text(tunnel_source(1)), "241.210.55.30");
+  EXPECT_EQ(to_text(tunnel_source(1, false)), "241.210.55.30");
+  EXPECT_EQ(to_text(tunnel_source(1, true)), "243.210.55.30");
   EXPECT_EQ(to_text(stand_in_for("bank.example")), "242.52.173.142");
 }
 

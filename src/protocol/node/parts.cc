@@ -119,7 +119,7 @@ void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool na
       .holder = context.self(),
       .holder_life = context.life,
       .goal = {.hosts = vm.hosts,
-               .run = !vm.import_after,
+               .run = !vm.import_after && !vm.stopped,
                .labels = vm.labels,
                .prefer_site = vm.prefer_site,
                .network = vm.network},
