@@ -426,6 +426,7 @@ paths:
                         value_size: {type: integer}
                         unlisted: {type: integer, description: The entry only stands for up to so many swaps}
                         unreported: {type: boolean, description: An old kernel made those}
+                        tcp: {type: string, description: "With `unlisted`: the entry is about TCP, and this says what may be lost"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: acknowledgeSwaps
@@ -1395,6 +1396,7 @@ components:
               open_swaps: {type: integer}
               open_calls: {type: integer}
               calls_in_doubt: {type: integer}
+              open_connections: {type: integer, description: Of TCP. Their entry's `outlet` is empty}
               awaited: {type: boolean, description: "The program waits for this outlet, which is silent"}
         held_for_calls: {type: boolean, description: It is stopped until `accept` with `calls`}
         drill: {type: boolean}

@@ -3,7 +3,7 @@ keel_library(keel_sim
           check/audit.cc check/audited_store.cc check/replica_audit.cc check/vm_audit.cc
           world/fake_bank.cc world/fake_disk.cc world/fake_lease_store.cc world/fake_machine.cc
           world/fake_network.cc world/fake_receiver.cc world/guest.cc world/host.cc world/queued_store.cc world/world.cc
-          backup_trial.cc cycle_trial.cc check/backup_audit.cc world/backups.cc
+          backup_trial.cc cycle_trial.cc packet_trial.cc check/backup_audit.cc world/backups.cc
   DEPS keel_backup keel_control keel_protocol keel_storage_fake keel_ledger)
 
 keel_program(keel-sim SOURCES main.cc DEPS keel_sim)

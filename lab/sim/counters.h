@@ -36,7 +36,8 @@ BOOST_DEFINE_ENUM_CLASS(Sight, requests_answered, answers_repeated, swaps_applie
                         guest_met_corrupt_page, guest_held_by_pace, guest_outran_lease, fault_struck_on_cue,
                         outages_timed, answers_found_by_key, ailments_left_in_force, sites_struck,
                         sites_declared_lost, plain_calls_paid, keyed_calls_paid, vm_calls_paid,
-                        reads_answered, backups_restored, recoveries_forced, chains_of_calls, gateways_died)
+                        reads_answered, backups_restored, recoveries_forced, chains_of_calls, gateways_died,
+                        segments_answered)
 
 template <class Enum>
 inline constexpr size_t kCountOf = boost::mp11::mp_size<boost::describe::describe_enumerators<Enum>>::value;

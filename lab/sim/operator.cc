@@ -89,7 +89,8 @@ void Operator::create_on(const std::string& vm, ImageSizes sizes, const std::vec
          .executable = first.executable,
          .concurrency = vm == world_.habits.service_vm ? kServicePlaces
                         : vm.starts_with(kRing)        ? kRingPlaces
-                                                       : 0},
+                                                       : 0,
+         .network = rules},
         kIgnore);
   });
 }

@@ -41,7 +41,8 @@ class Operator {
   std::optional<std::string> outlets;  // For each program from now on, in place of a random list.
   // In place of those, it has the default outlet and those for calls. kCallee has a port.
   bool makes_calls = false;
-  int ring_size = 2;  // With that, a VM of the ring calls the next in place of kCallee.
+  network::Rules rules;  // For each VM that it creates.
+  int ring_size = 2;     // With that, a VM of the ring calls the next in place of kCallee.
 
  private:
   struct Command {

@@ -19,6 +19,7 @@ constexpr uint64_t kAilingEvery = 8;
 constexpr uint64_t kKeyedEvery = 3;
 constexpr uint64_t kCallingEvery = 7;
 constexpr uint64_t kCyclesEvery = 19;
+constexpr uint64_t kPacketsEvery = 11;
 constexpr Duration kAilsFor = 10s;
 
 // Each of these takes its victim's guests away, if it lasts.
@@ -544,11 +545,15 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(uint64_t seed, Tracer tracer) {
-  Verdict first = Trial(seed, Random(~seed), false, tracer).run();
-  if (!first.failure.empty() || seed % kCyclesEvery != 0) return first;
-  Verdict second = run_trial_with_cycles(seed, std::move(tracer));
-  second.counters.add(first.counters);
-  return second;
+  Verdict verdict = Trial(seed, Random(~seed), false, tracer).run();
+  for (const auto& [every, next] :
+       {std::pair{kCyclesEvery, &run_trial_with_cycles}, {kPacketsEvery, &run_trial_with_packets}}) {
+    if (!verdict.failure.empty() || seed % every != 0) continue;
+    const Counters so_far = verdict.counters;
+    verdict = next(seed, tracer);
+    verdict.counters.add(so_far);
+  }
+  return verdict;
 }
 
 Verdict run_trial_with_sites(uint64_t seed, Tracer tracer) {

@@ -18,5 +18,7 @@ Verdict run_trial_with_backups(uint64_t seed, Tracer tracer = nullptr);
 // Services that call each other in a ring, with large responses and dead gateways. `run_trial` goes on to
 // this for some of its seeds.
 Verdict run_trial_with_cycles(uint64_t seed, Tracer tracer = nullptr);
+// Peers whose TCP connections to a VM must outlive its hosts. Likewise.
+Verdict run_trial_with_packets(uint64_t seed, Tracer tracer = nullptr);
 
 }  // namespace keel::sim

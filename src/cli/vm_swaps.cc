@@ -14,6 +14,8 @@ struct Options {
 
 std::vector<std::string> row_of(const Json& swap) {
   const auto field = [&](const char* name) { return printable(word(swap.at(name))); };
+  if (swap.contains("tcp"))
+    return {field("id"), field("program"), "-", "-", "unknown", "-", '(' + field("tcp") + ')'};
   if (swap.contains("unlisted")) {
     return {field("id"),
             field("program"),

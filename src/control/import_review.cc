@@ -7,6 +7,7 @@
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/secrets.h"
 #include "protocol/devices/stream.h"
+#include "protocol/state/extension_kinds.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
@@ -81,6 +82,7 @@ class Review : public std::enable_shared_from_this<Review> {
     ancestors_ = lineage::of_original(state);
     if (state.program) call_outlets_ = http_outlets_in(state.program->environment);
     last_restart_ = lineage::last_restart(state);
+    had_rules_ = state.extensions.contains({extension::kConnectionsOwner, ""});
     OutletNames outlets = own_outlets_;
     add_missing(outlets, ports_.outlets.names());
     for (const std::string& outlet : outlets) cases_.push_back({HeldCopy::of(state, outlet)});
@@ -221,15 +223,18 @@ class Review : public std::enable_shared_from_this<Review> {
         to_vm != outlets.end() && original_.fate == Fate::present)
       return can_call(*to_vm) + ", and nothing can fence its calls to another VM: delete it";
     const auto to_service = std::ranges::find_if_not(outlets, is_to_vm);
-    if (to_service == outlets.end() || request_.withdrawn) return "";
+    const bool may_use_tcp = had_rules_ || original_.has_rules;
+    if ((to_service == outlets.end() && !may_use_tcp) || request_.withdrawn) return "";
     const std::string remedy =
         original_.fate == Fate::present ? "delete it, or "
         : original_.fate == Fate::cut_off
             ? fmt::format("wait until {} have let go of it, or ", fmt::join(original_.hosts, ","))
             : "";
-    return fmt::format(
-        "{}, and nothing can fence it at an HTTP outlet: {}withdraw its credentials and add --withdrawn",
-        can_call(*to_service), remedy);
+    const std::string why =
+        to_service != outlets.end()
+            ? can_call(*to_service) + ", and nothing can fence it at an HTTP outlet"
+            : fmt::format("the original of {} may use TCP, and nothing can fence it there", name());
+    return fmt::format("{}: {}withdraw its credentials and add --withdrawn", why, remedy);
   }
 
   // The original may have been given other outlets since the export, and have done there what the copy would
@@ -448,7 +453,8 @@ class Review : public std::enable_shared_from_this<Review> {
   std::string halted_;
   bool only_heir_ = false;
   bool is_held_ = false;
-  bool has_calls_ = false;
+  bool has_calls_ = false;  // TCP counts as calls.
+  bool had_rules_ = false;  // For TCP: the export or the copy has.
   device::Origin origin_;
   Secrets secrets_;
   std::vector<RequestKey> taken_requests_;

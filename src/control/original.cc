@@ -30,7 +30,7 @@ void take_status(const VmStatus& vm, Original& original) {
 
 void ask_holder(Node& node, const VmRecord& record, Callback<Original> done) {
   const auto answered = [record, done = std::move(done)](const std::map<HostId, HostReport>& reports) {
-    Original original{.fate = Original::Fate::present};
+    Original original{.fate = Original::Fate::present, .has_rules = !record.goal.network.empty()};
     for (const auto& [host, report] : reports) {
       for (const VmStatus& vm : report.vms) {
         if (vm.id == record.id && vm.generation == record.generation) take_status(vm, original);

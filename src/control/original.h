@@ -18,6 +18,8 @@ struct Original {
   std::optional<Generation> forced;  // It has had no forced recovery after this one.
   std::vector<HostId> hosts;         // Those that may be running it unseen.
 
+  bool has_rules = false;  // For TCP, as its record says.
+
   // The rest is known only if its holder has answered.
   std::map<std::string, std::optional<Generation>> senders;  // That opened each outlet's stream.
   std::optional<OutletNames> call_outlets;                   // All at which it has calls, or can make any.

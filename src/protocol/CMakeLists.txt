@@ -52,7 +52,7 @@ keel_library(keel_protocol
     holder/group.cc
     holder/group_lease.cc
     holder/group_seating.cc
-    holder/guest.cc
+    holder/guest.cc holder/guest_network.cc
     holder/health.cc
     holder/holder.cc
     holder/holder_leaving.cc

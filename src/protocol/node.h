@@ -7,6 +7,7 @@
 #include "protocol/calls/call_list.h"
 #include "protocol/config.h"
 #include "protocol/devices/debts.h"
+#include "protocol/network/connection_list.h"
 #include "protocol/ports/ports.h"
 #include "protocol/releases/releases.h"
 #include "protocol/releases/unnamed_restarts.h"
@@ -153,6 +154,7 @@ class Node {
   void copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done);
   void declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done);
   void owed_swaps(const std::string& name, const Acknowledgement& seen, Callback<DebtReport> done);
+  void list_connections(const std::string& name, const Callback<network::ConnectionList>& done);
   void list_calls(const std::string& name, Callback<CallList> done);  // Those that are open or in doubt.
   void resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done);
   void give_up_call(const std::string& name, CallId id, Callback<GivenUp> done);

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/overloaded.h"
+#include "protocol/network/test_packets.h"
 #include "sim/describe.h"
 
 namespace keel::sim {
@@ -107,6 +108,14 @@ void Audit::sent(const HostId& from, const Message& message) {
                  [&](const HeartbeatAnswer& answer) {
                    for (const Renewal& lease : answer.granted)
                      vm(lease.vm).replica(from).granted_lease(lease);
+                 },
+                 [&](const network::Outbound& outbound) {
+                   for (const std::string& packet : network::test::records(outbound.packets)) {
+                     // Only the device's own resets name no epoch.
+                     if (const tcp::Segment segment = network::test::segment_of(packet);
+                         !segment.has(tcp::kRst))
+                       released(segment.payload, "promise 1: a packet left");
+                   }
                  },
                  [&](const Submit& submit) {
                    if (submit.submission.is_question) questions_.insert(submit.call);

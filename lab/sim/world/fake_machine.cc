@@ -1,6 +1,7 @@
 #include "sim/world/fake_machine.h"
 
 #include "base/lifetime.h"
+#include "protocol/network/batch.h"
 #include "sim/world/fake_disk.h"
 
 #include "sim/world/fake_receiver.h"
@@ -39,6 +40,12 @@ class FakeMachines::Runner final : public Machine {
           .check_outcome(start_.vm, {number, outcome->swapped, outcome->found});
     }
     inputs_.push_back(input);
+    wake();
+  }
+
+  void deliver_packets(const Bytes& batch) override {
+    for (std::string_view rest = batch.view(); const auto record = network::take_record(rest);)
+      packets_.emplace_back(*record);
     wake();
   }
 
@@ -100,7 +107,7 @@ class FakeMachines::Runner final : public Machine {
   }
 
   bool has_work() {
-    return !inputs_.empty() || start_.report_up ||
+    return !inputs_.empty() || !packets_.empty() || start_.report_up ||
            (resumed() && (start_.terminate || guest_.in_prelude() || guest_.stopping()));
   }
 
@@ -161,6 +168,7 @@ class FakeMachines::Runner final : public Machine {
     if (may_run() && guest_.stopping()) return guest_.step_stop();
     if (may_run() && guest_.in_prelude()) return guest_.step_prelude(start_.trial.has_value());
     if (may_run() && std::exchange(start_.report_up, false)) guest_.say_up();
+    for (; !packets_.empty() && may_run(); packets_.pop_front()) guest_.take_packet(packets_.front());
     while (!inputs_.empty() && may_run()) {
       guest_.take(inputs_.front());
       inputs_.pop_front();
@@ -205,6 +213,7 @@ class FakeMachines::Runner final : public Machine {
   Guest guest_;
   GuestRun run_;
   std::deque<GuestInput> inputs_;
+  std::deque<std::string> packets_;
   Time deadline_ = Time::min();
   Pace pace_;
   uint64_t bytes_cut_ = 0;

@@ -82,7 +82,7 @@ void FakeNetwork::route(Packet packet) {
   if (random.chance(weather.straggle)) {
     return deliver_after(queueing + random.spread(weather.delay, weather.lateness), std::move(packet));
   }
-  Duration& last = last_arrival_[packet.from << 32 | packet.to << 1 | static_cast<size_t>(flow.lane)];
+  Duration& last = last_arrival_[packet.from << 32 | packet.to << 2 | static_cast<size_t>(flow.lane)];
   last = std::max(last, sim_.now() + flight);
   Duration arrival = last + queueing;
   // Flows overtake each other on a capped link, but jitter must not reorder one of them.

@@ -5,8 +5,10 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "protocol/network/batch.h"
 #include "protocol/ports/kernel_notes.h"
 #include "protocol/program/http_guest.h"
+#include "tcp/packet.h"
 
 namespace keel::sim {
 namespace {
@@ -162,6 +164,20 @@ void Guest::take(const GuestInput& input) {
   if (const auto* request = std::get_if<GuestRequest>(&input)) return take_request(*request);
   if (const auto* answer = std::get_if<CallAnswer>(&input)) return take_answer(*answer);
   take_outcome(std::get<Outcome>(input));
+}
+
+void Guest::take_packet(std::string_view record) {
+  const tcp::Parsed parsed = tcp::parse(record);
+  const auto* segment = std::get_if<tcp::Segment>(&parsed);
+  if (segment == nullptr || segment->has(tcp::kRst)) return;
+  begin_epoch();
+  const std::string name = fmt::to_string(epoch_id_);
+  const tcp::Segment answer{.source = segment->destination,
+                            .destination = segment->source,
+                            .acknowledgment = segment->sequence + 1,
+                            .flags = static_cast<uint8_t>(segment->flags | tcp::kAck),
+                            .payload = name};
+  network::add_record(packets_, tcp::Packet(answer).bytes());
 }
 
 bool Guest::note_taken(uint32_t order) {
@@ -380,6 +396,7 @@ std::pair<EpochId, Epoch> Guest::cut() {
     resum(id, page, take_patch(written)->header.sum);
   }
   epoch_.changes = Bytes(std::move(changes));
+  if (!packets_.empty()) epoch_.packets = Bytes(std::exchange(packets_, {}));
   GuestState state{epoch_id_, previous_, digest(Space::memory), digest(Space::disk)};
   state.ended = exited();
   for (const SwapNumbers& numbers : outlets_)

@@ -86,6 +86,7 @@ class Guest {
 
   // Running.
   void take(const GuestInput& input);
+  void take_packet(std::string_view record);
   void scribble(uint32_t pages);
   void swap_unasked();
   bool in_prelude();
@@ -98,7 +99,8 @@ class Guest {
 
   bool has_run() const { return epoch_id_ != 0; }
   bool has_output() const {
-    return epoch_.uses_outlet() || !epoch_.replies.empty() || epoch_.up || epoch_.root_laid || exited();
+    return epoch_.uses_outlet() || !epoch_.replies.empty() || epoch_.up || epoch_.root_laid ||
+           !packets_.empty() || exited();
   }
   bool exited() const { return epoch_.exit.has_value(); }
   size_t dirty_bytes() const { return dirty_.size() * kPageSize; }
@@ -147,6 +149,7 @@ class Guest {
   EpochId epoch_id_ = 0;
   EpochId previous_ = 0;
   Epoch epoch_;
+  std::string packets_;
 };
 
 }  // namespace keel::sim

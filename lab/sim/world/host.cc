@@ -15,7 +15,11 @@ Host::Life::Life(Host& host, Process& process, std::unique_ptr<storage::DiskStor
       leases(host.world_.leases, process),
       outlets(host.world_.banks, host.world_.receiver, process, host.world_.setup.outlets),
       machines(host.sim_, host.world_.audit, host.world_.banks, process, *store, host.world_.habits),
-      pulse(host.world_.setup.leases) {}
+      pulse(host.world_.setup.leases),
+      edge(
+          {.now = [&process] { return process.now(); },
+           .send = [&host](const HostId& to, network::Inbound inbound) { host.send(to, std::move(inbound)); },
+           .write = [&host](VmId, const Bytes& batch) { host.world_.on_packets(batch); }}) {}
 
 Host::Host(World& world, size_t index, HostId name, std::string site, std::string rack, bool is_clone)
     : index(index),
@@ -127,6 +131,7 @@ void Host::kill() {
 
 void Host::tick() {
   node().tick();
+  life_->edge.tick();
   if (life_->control) control().tick();
   if (node().reason_to_exit().empty()) return;
   // A service manager starts it again.
@@ -204,10 +209,17 @@ void Host::receive(const HostId& from, Message message) {
   life_->process.run([this, &from, message = std::move(message)]() mutable {
     if (sim_.tracing()) sim_.trace("{} <- {} {}", machine, from, describe(message));
     if (life_->backups) backups().notice(from, message);
+    if (const auto* news = std::get_if<network::Announcement>(&message)) return life_->edge.on(from, *news);
+    if (auto* outbound = std::get_if<network::Outbound>(&message))
+      return life_->edge.on(std::move(*outbound));
     world_.audit.handling = write_route(message);
     node().receive(from, std::move(message));
     world_.audit.handling.reset();
   });
+}
+
+void Host::receive_packets(const Bytes& batch) {
+  run([this, batch] { life_->edge.from_network(batch.view()); });
 }
 
 void Host::run(Action call) {

@@ -3,6 +3,7 @@
 
 #include "control/control.h"
 #include "control/rebuild.h"
+#include "protocol/network/edge.h"
 #include "protocol/node.h"
 #include "sim/check/audited_store.h"
 #include "sim/world/fake_disk.h"
@@ -40,6 +41,7 @@ class Host final : public Network, public Observer, public Resolver {
   void wipe() { replace_disk({}); }
 
   void receive(const HostId& from, Message message);
+  void receive_packets(const Bytes& batch);  // From guests' peers.
   // Runs `call` on the daemon's thread, if there is a daemon, once it is awake.
   void run(Action call);
 
@@ -84,6 +86,7 @@ class Host final : public Network, public Observer, public Resolver {
     BankOutlets outlets;
     FakeMachines machines;
     Pulse pulse;
+    network::Edge edge;
     std::vector<std::pair<HostId, Beat>> beats;  // In its socket.
     bool pulse_frozen = false;
     std::unique_ptr<Node> node;

@@ -77,8 +77,9 @@ class World {
   Banks banks;
   FakeBank& bank = banks.front();
   FakeReceiver receiver{sim, audit};
-  std::function<void(Host&, const Event&)> on_event;  // From inside the Node, so it may only schedule.
-  std::shared_ptr<Vault> vault;                       // With `backups`.
+  std::function<void(Host&, const Event&)> on_event;   // From inside the Node, so it may only schedule.
+  std::function<void(const Bytes& batch)> on_packets;  // That a host sends to guests' peers.
+  std::shared_ptr<Vault> vault;                        // With `backups`.
   std::deque<Host> hosts;
 
  private:

@@ -17,6 +17,7 @@ Json debt_json(const Debt& debt, const char* program) {
   Json out{{"id", debt.id}, {"program", program}};
   if (debt.count > 0) {
     out.update({{"unlisted", debt.count}, {"unreported", debt.unreported}});
+    if (!debt.tcp.empty()) out["tcp"] = debt.tcp;
     return out;
   }
   out.update({{"outlet", debt.outlet},

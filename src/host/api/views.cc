@@ -49,6 +49,7 @@ Json pending_json(const VmStatus& status) {
                    {"open_swaps", pending.open_swaps},
                    {"open_calls", pending.open_calls},
                    {"calls_in_doubt", pending.calls_in_doubt},
+                   {"open_connections", pending.open_connections},
                    {"awaited", pending.awaited}});
   }
   return all;

@@ -233,6 +233,7 @@ void CallBook::trim(const Overflow& overflow) {
 
 bool call_hold::is_needed(const DeviceState& state) {
   return !calls_in(state).empty() || inbox_notes::was_called(state) ||
+         state.extensions.contains({extension::kConnectionsOwner, ""}) ||  // It has had rules for TCP.
          (state.program && !http_outlets_in(state.program->environment).empty());
 }
 

@@ -23,6 +23,7 @@ struct Debt {
   bool unreported = false;  // No kernel kept a list of those.
   uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
   bool was_read = false;    // By its program, whose end was unclean.
+  std::string tcp;          // With a `count` of 1: it stands for TCP data instead, and this says which.
 
   uint64_t call() const { return repeats != 0 ? repeats : id; }
   uint64_t swaps() const { return std::max<uint64_t>(count, 1); }

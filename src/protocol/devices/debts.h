@@ -7,6 +7,10 @@
 //
 // No program starts while the list has an entry, unless its own release reconciles.
 //
+// Keel sees no payments inside a TCP connection, and cannot number them. So no acknowledgement covers the
+// data of a program that lives. That gets its entries, with ids that nobody has been shown, when the program
+// ends.
+//
 // A clean end rests on a declaration, which may be false. So the latest outcomes that such a program had read
 // are kept too, as *read* entries. Those only inform an operator.
 #pragma once
@@ -17,6 +21,10 @@
 #include "protocol/wire/calls.h"
 
 namespace keel {
+
+namespace network {
+struct Traffic;
+}
 
 // What has become of a call, as its own record says.
 struct CallOutcome {
@@ -73,6 +81,7 @@ class Debts {
   // Of the present program.
   // False again once all its payments are acknowledged, or it has ended and they have been collected.
   bool has_paid() const;
+  bool has_traffic() const { return state().extensions.contains({extension::kTraffic, ""}); }  // Over TCP.
   bool has_open_swaps() const;
   bool has_open_swaps_at(const std::string& outlet) const;
   bool seems_owed(const Owing& owing) const;  // By the newest alone. Only `report` is sure of the rest.
@@ -95,13 +104,14 @@ class Debts {
   std::vector<InheritedSwap> for_successor() const;
   std::vector<SwapVerdict> verdicts() const;  // Of the list. They can change within an edition.
   bool has_ever_paid() const {
-    return account_.base > 0 || account_.acknowledged > 0 || has_any_swap() || has_paid();
+    return account_.base > 0 || account_.acknowledged > 0 || has_any_swap() || has_paid() || has_traffic();
   }
   uint64_t count() const { return count_; }
   uint64_t edition() const { return edition_; }  // Rises whenever the list changes.
 
   // Takes over the payments of the present program, which has ended.
-  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool is_clean);
+  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool is_clean,
+               const network::Traffic& traffic);
   void change_program();  // Before the next is recorded, and after the clock is.
   void decided(const std::string& outlet, const Outcome& outcome);
   uint64_t note_call(uint64_t serial);  // Gives its id, which never changes.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/devices/inbox_notes.h"
+#include "protocol/network/connections.h"
 
 namespace keel {
 namespace {
@@ -32,7 +33,8 @@ class DebtsTest : public testing::Test {
 
   void end(const Owing& word, bool is_clean) {
     journal.record(device::Ended{GuestExit{}});
-    debts.collect(word, {}, is_clean);
+    debts.collect(word, {}, is_clean, connections.traffic());
+    connections.clear_traffic();
   }
 
   void load() {
@@ -51,6 +53,7 @@ class DebtsTest : public testing::Test {
   uint64_t ticket = 0;
   Journal journal;
   Debts debts{journal};
+  network::Connections connections{journal};
   Owing owing{.known = true, .keeps_read = true, .list = OwedList{}};
 };
 
@@ -63,6 +66,19 @@ TEST_F(DebtsTest, AnUncleanEndListsAllThatWasReadAndHoldsTheNextProgram) {
   EXPECT_TRUE(debts.holds_program());
   EXPECT_FALSE(debts.has_paid());
   EXPECT_TRUE(debts.has_ever_paid());
+}
+
+TEST_F(DebtsTest, NoAcknowledgementCoversTheTcpDataOfAProgramThatLives) {
+  pay();
+  connections.note_data();
+  debts.note_payment();
+  acknowledge(1, owing);
+  EXPECT_TRUE(debts.has_traffic() && debts.stray().is_set());
+  end(owing, false);
+  load();
+  acknowledge(1, {});
+  EXPECT_THAT(listed(), ElementsAre(Pair(2, 1)));
+  EXPECT_TRUE(debts.holds_program());
 }
 
 TEST_F(DebtsTest, ACleanEndOnlyInforms) {

@@ -7,11 +7,13 @@ constexpr size_t kMostInquiries = 64;
 
 }  // namespace
 
-Accounts::Accounts(Tenure& tenure, OutputCommit& output, Guest& guest, std::function<bool()> is_ending)
+Accounts::Accounts(Tenure& tenure, OutputCommit& output, Guest& guest, GuestNetwork& network,
+                   std::function<bool()> is_ending)
     : tenure_(tenure),
       debts_(tenure.debts),
       output_(output),
       guest_(guest),
+      network_(network),
       is_ending_(std::move(is_ending)) {}
 
 void Accounts::inquire(Acknowledgement seen, Callback<DebtReport> done) {
@@ -38,7 +40,8 @@ bool Accounts::has_collected_debts() {
       guest_.runs() || !tenure_.replicated() ? std::nullopt : judge_end_at_rest();
   if (!verdict) return false;
   debts_.collect(tenure_.serves_http() ? *guest_.owing() : Owing{}, guest_.untaken(),
-                 verdict == EndVerdict::clean);
+                 verdict == EndVerdict::clean, network_.device().traffic());
+  network_.device().clear_traffic();
   output_.cut();
   return true;
 }
@@ -88,19 +91,29 @@ void Accounts::answer_inquiries(const Owing& owing) {
   }
 }
 
+void Accounts::note_ending(bool has_call_open) {
+  if (!debts_.had_sigterm()) network_.device().forget_unfinished();
+  debts_.note_ending(has_call_open);
+}
+
 // A program without a port has read each outcome that it has taken. A service's kernel adds its own word.
 EndFacts Accounts::end_facts() const {
   const DeviceState& state = tenure_.state();
   static const Environment kUnrecorded;
   const Environment& environment = state.program ? state.program->environment : kUnrecorded;
-  return {.has_paid = debts_.has_paid(),
-          .safe_to_end = declared::safe_to_end(environment),
+  declared::SafeToEnd safe_to_end = declared::safe_to_end(environment);
+  // Keel cannot see the requests that come over TCP.
+  if (safe_to_end == declared::SafeToEnd::between_requests && !tenure_.record().goal.network.listen.empty())
+    safe_to_end = declared::SafeToEnd::undeclared;
+  return {.has_paid = debts_.has_paid() || debts_.has_traffic(),
+          .safe_to_end = safe_to_end,
           .is_job = declared::counts_as_job(environment),
           .exited_with_0 = state.exit == GuestExit{},
           // A holder of 0.6.0 records only the phase.
           .had_sigterm = debts_.had_sigterm() || is_ending_(),
           .has_unread = !tenure_.serves_http() && debts_.has_open_swaps(),
           .amid_request = debts_.is_amid_request(),
+          .lost_bytes = state.exit && network_.device().traffic().may_have_lost_bytes(),
           .is_stray = debts_.stray().is_set()};
 }
 

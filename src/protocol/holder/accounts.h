@@ -3,15 +3,15 @@
 #pragma once
 
 #include "protocol/holder/clean_end.h"
-#include "protocol/holder/guest.h"
-#include "protocol/holder/output_commit.h"
+#include "protocol/holder/guest_network.h"
 
 namespace keel {
 
 class Accounts {
  public:
   // While `is_ending`, a restart has begun to stop the program.
-  Accounts(Tenure& tenure, OutputCommit& output, Guest& guest, std::function<bool()> is_ending);
+  Accounts(Tenure& tenure, OutputCommit& output, Guest& guest, GuestNetwork& network,
+           std::function<bool()> is_ending);
 
   // Gives what is still owed once `seen` is acknowledged.
   void inquire(Acknowledgement seen, Callback<DebtReport> done);
@@ -24,6 +24,9 @@ class Accounts {
   void show_new_verdicts();
   void note_owing(Owing owing);  // After its epoch is in the log.
 
+  // The program is to get its SIGTERM. Its end answers for the bytes that its connections lose from now on,
+  // and one that ends unasked answers for its whole life's.
+  void note_ending(bool has_call_open);
   EndFacts end_facts() const;
   EndVerdict foresee_end() const;  // Of a guest that is running, so the next instant may differ.
   std::optional<EndVerdict> judge_end_at_rest();  // Nothing until its kernel's list has been read.
@@ -51,6 +54,7 @@ class Accounts {
   Debts& debts_;
   OutputCommit& output_;
   Guest& guest_;
+  GuestNetwork& network_;
   const std::function<bool()> is_ending_;
   std::vector<Inquiry> inquiries_;
   Shown shown_;

@@ -14,6 +14,7 @@ EndVerdict judge_end(const EndFacts& facts) {
     return facts.safe_to_end == on_exit || facts.is_job ? EndVerdict::unfinished : EndVerdict::undeclared;
   if (!has_finished && facts.is_stray) return EndVerdict::stray;
   if (facts.hides_unread) return EndVerdict::old_kernel;
+  if (facts.lost_bytes) return EndVerdict::lost_bytes;
   if (facts.has_unread) return EndVerdict::unread;
   return !has_finished && facts.amid_request ? EndVerdict::amid_request : EndVerdict::clean;
 }
@@ -30,6 +31,8 @@ std::string_view why_unclean(EndVerdict verdict) {
              "response";
     case EndVerdict::old_kernel:
       return "has paid, and its kernel is too old to say whether it has had the outcomes";
+    case EndVerdict::lost_bytes:
+      return "has ended with bytes on their way over TCP";
     case EndVerdict::unread:
       return "waits for the outcome of a swap";
     default:

@@ -18,6 +18,7 @@ struct EndFacts {
   bool has_unread = false;    // An outcome that is still open counts too.
   bool hides_unread = false;  // Its kernel is too old to say.
   bool amid_request = false;  // One is open that was open at a payment.
+  bool lost_bytes = false;    // It has ended, and a TCP connection has lost some, or may have.
   bool is_stray = false;      // See devices/debt_stray.h.
 };
 
@@ -28,6 +29,7 @@ enum class EndVerdict : uint8_t {
   unfinished,  // It is declared safe only once it has exited with 0.
   stray,
   old_kernel,
+  lost_bytes,
   unread,
   amid_request,
 };

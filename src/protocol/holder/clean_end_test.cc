@@ -33,6 +33,7 @@ TEST(CleanEnd, BetweenRequestsNeedsNoExitButNothingMayContradictIt) {
   EXPECT_EQ(with(&EndFacts::hides_unread), old_kernel);
   EXPECT_EQ(with(&EndFacts::amid_request), amid_request);
   EXPECT_EQ(with(&EndFacts::is_stray), stray);
+  EXPECT_EQ(with(&EndFacts::lost_bytes), lost_bytes);
 }
 
 TEST(CleanEnd, OnExitNeedsZeroAndEveryOutcomeRead) {

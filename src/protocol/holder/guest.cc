@@ -13,11 +13,16 @@ constexpr int kRunnerTries = 3;
 bool Guest::may_start() { return tenure_.context.now() >= start_after_ && tenure_.images_ready(); }
 
 MachineStart Guest::describe_start(std::vector<SwapNumbers> outlets) const {
+  const network::Rules& rules = tenure_.record().goal.network;
+  std::vector<uint16_t> ports(rules.listen.size());
+  std::ranges::transform(rules.listen, ports.begin(), &network::ListenRule::port);
   return {.vm = tenure_.meta().vm,
           .name = tenure_.meta().name,
           .sizes = tenure_.guest_sizes(),
           .outlets = std::move(outlets),
-          .clock = clock_in(tenure_.state())};
+          .clock = clock_in(tenure_.state()),
+          .needs_sockets = !rules.empty(),
+          .ports = std::move(ports)};
 }
 
 void Guest::start(MachineStart start, std::function<void(Epoch)> on_epoch) {

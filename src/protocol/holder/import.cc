@@ -110,12 +110,15 @@ void note_eighth_level(Journal& journal) {
 }
 
 bool needs_ninth_level(const DeviceEvent& event) {
+  if (const auto* note = std::get_if<device::Extension>(&event))
+    return note->kind == extension::kConnectionsOwner;
   const auto* marks = std::get_if<device::TableMarks>(&event);
   return marks != nullptr && marks->table >= device::TableName::retired_names;
 }
 
 bool needs_ninth_level(const DeviceState& state) {
-  return std::ranges::any_of(state.tables, [](const auto& each) { return needs_ninth_level(each.second); });
+  return state.extensions.contains({extension::kConnectionsOwner, ""}) ||
+         std::ranges::any_of(state.tables, [](const auto& each) { return needs_ninth_level(each.second); });
 }
 
 uint32_t level_for_pages(std::string_view changes) {

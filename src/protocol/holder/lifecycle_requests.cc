@@ -182,6 +182,11 @@ void Lifecycle::declare(const Environment& seen, const Environment& wanted, Call
   if (state.program->environment != seen)
     return done(fail(Errc::unavailable, "a restart has just changed the VM's environment"));
   if (restart_ && (is_restarting() || restart_->phase() < starting)) return done(already_restarting());
+  if (declared::safe_to_end(wanted) == declared::SafeToEnd::between_requests &&
+      !tenure_.record().goal.network.listen.empty())
+    return done(fail(Errc::conflict,
+                     "a VM with --listen cannot be safe to end between-requests, since Keel "
+                     "does not see the requests that come over TCP"));
 
   Release& current = *all.current;
   const std::optional<std::string> run = declared::run(wanted);

@@ -5,6 +5,7 @@
 #include "protocol/calls/call_list.h"
 #include "protocol/devices/streams.h"
 #include "protocol/holder/file_copies.h"
+#include "protocol/holder/guest_network.h"
 #include "protocol/holder/lifecycle.h"
 #include "protocol/holder/reception.h"
 
@@ -38,6 +39,7 @@ class Primary {
   ImageSizes guest_sizes() const { return tenure_.guest_sizes(); }
   Lifecycle& lifecycle() { return lifecycle_; }
   Reception& reception() { return reception_; }
+  network::Device& network() { return network_.device(); }
   const Streams& streams() const { return streams_; }
   const Calls& calls() const { return *calls_; }
 
@@ -107,6 +109,7 @@ class Primary {
   FileCopies copies_{tenure_.journal, output_};
 
   const std::unique_ptr<Console> console_;
+  GuestNetwork network_{tenure_, output_, guest_};
   Reception reception_;
   Streams streams_;
   const std::unique_ptr<Calls> calls_;

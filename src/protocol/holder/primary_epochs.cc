@@ -15,7 +15,8 @@ namespace {
 
 Haste haste_of(const Epoch& epoch) {
   if (epoch.last) return Haste::all;
-  return !epoch.uses_outlet() && epoch.replies.empty() ? Haste::none : Haste::majority;
+  return !epoch.uses_outlet() && epoch.replies.empty() && epoch.packets.empty() ? Haste::none
+                                                                                : Haste::majority;
 }
 
 }  // namespace
@@ -57,7 +58,8 @@ void Primary::start_guest() {
 void Primary::pace_guest(Run& run) {
   const Restart* restart = lifecycle_.restart();
   const Inbox& inbox = reception_.inbox();
-  const Room room = output_.room();
+  Room room = output_.room();
+  if (network_.is_congested()) room.epochs = room.output_epochs = 0;
   Pace pace = run.pace_within(room, tenure_.local.applied());
   if (guest_.untaken().empty() && inbox.open_requests() == 0 && restart == nullptr)
     tenure_.group.note_answered();

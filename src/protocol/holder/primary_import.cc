@@ -51,6 +51,8 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
       return done(too_new());
     for (DeviceEvent& event : events) tenure_.journal.record(std::move(event));
     reception_.imported();
+    network_.read_journal();
+    network().end_connections();  // Their peers know only the original.
     open_devices();
     tenure_.debts.recall();
     calls_->resume_after_loss(true);

@@ -43,7 +43,7 @@ void Primary::describe(VmStatus& status) const {
   status.concurrency = declared_concurrency(state());
   if (tenure_.serves_http()) status.places = static_cast<uint32_t>(admission_->places().count());
   const Debts& debts = tenure_.debts;
-  status.has_paid = debts.has_paid();
+  status.has_paid = debts.has_paid() || debts.has_traffic();
   status.ever_paid = debts.has_ever_paid();
   status.owed_swaps = debts.count();
   status.held = debts.holds_program() && tenure_.record().goal.run;

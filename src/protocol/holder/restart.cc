@@ -129,7 +129,7 @@ void Restart::enter(RestartPhase phase, Bytes changes) {
   since_ = heard_outlet_ = now();
   wait_ = Wait::nothing;
   become(first_state());
-  if (phase == stopping && !devices().exit) tenure_.debts.note_ending(means_.calls.has_callers());
+  if (phase == stopping && !devices().exit) accounts_.note_ending(means_.calls.has_callers());
   if (phase >= finishing) record_progress();
   if (tenure_.journal.changed()) output_.cut(std::move(changes));
 }
@@ -191,6 +191,13 @@ void Restart::step(Rehearsing& state) {
   }
   if (probes_ && http_guest::port_in(next.program.environment) == 0)
     return give_up(fail(Errc::conflict, "only a service can be probed"));
+  // A rehearsal has no network, so a program that needs its peers would fail there.
+  if (!tenure_.record().goal.network.connect.empty()) {
+    if (probes_) return give_up(fail(Errc::conflict, "a VM with --connect cannot be probed"));
+    if (std::exchange(with_->up_after, {}) != Duration{})
+      tenure_.journal.record(
+          device::Printed{"keel: the next program is not rehearsed, since the VM has --connect\n"});
+  }
   // It will not run. Its work may be gone, so a rehearsal could fail.
   if (stays_ended(devices(), next)) with_->up_after = {};
   if (with_->up_after == Duration{} && !with_->files) return enter(storing);

@@ -38,15 +38,28 @@ std::vector<Ends> Connections::all() const {
   return all;
 }
 
+ConnectionList Connections::list(Time now) const {
+  ConnectionList all;
+  for (const auto& [ends, connection] : table_) {
+    const Permit& permit = connection.permit;
+    all.push_back({ends.peer, ends.peer_port, ends.port, permit.dialled, permit.name, permit.tunnel.holder});
+    if (connection.opened_at) all.back().age = now - *connection.opened_at;
+    if (!connection.numbers || !connection.acknowledged) continue;
+    const uint32_t end_of_data = connection.numbers->next - (connection.has_sent_fin ? 1 : 0);
+    all.back().unacknowledged = std::max(static_cast<int32_t>(end_of_data - *connection.acknowledged), 0);
+  }
+  return all;
+}
+
 Connection* Connections::find(const Ends& ends) {
   const auto found = table_.find(ends);
   return found == table_.end() ? nullptr : &found->second;
 }
 
-Connection& Connections::open(const Ends& ends, Permit permit) {
+Connection& Connections::open(const Ends& ends, Permit permit, Time now) {
   KEEL_ASSERT(table_.size() < kMost || table_.contains(ends));
   journal_.record(as_note(extension::kConnection, key_of(ends), permit));
-  return table_[ends] = {std::move(permit)};
+  return table_[ends] = {.permit = std::move(permit), .opened_at = now};
 }
 
 void Connections::close(const Ends& ends) {

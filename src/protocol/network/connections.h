@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "protocol/network/connection_list.h"
 #include "protocol/network/filter.h"
 #include "protocol/state/journal.h"
 
@@ -27,8 +28,11 @@ struct Connection {
   };
 
   Permit permit;
-  // The journal has neither of these.
+  // The journal has none of these.
   std::optional<Numbers> numbers;
+  std::optional<uint32_t> acknowledged;  // By the peer's latest segment.
+  bool has_sent_fin = false;
+  std::optional<Time> opened_at;
   const HostId* edge = nullptr;  // Where its last packet came in from the hosts' network.
 };
 
@@ -72,8 +76,9 @@ class Connections {
 
   size_t size() const { return table_.size(); }
   std::vector<Ends> all() const;
+  ConnectionList list(Time now) const;
   Connection* find(const Ends& ends);
-  Connection& open(const Ends& ends, Permit permit);
+  Connection& open(const Ends& ends, Permit permit, Time now);
   void close(const Ends& ends);
 
   Owner owner() const;

@@ -94,7 +94,8 @@ void Device::announce() {
 void Device::guest_started() {
   is_running_ = true;
   ++starts_;
-  tell_guest_to_resume();
+  // A kernel that has ever had an address must hear that it has none now.
+  if (connections_.owner().vm) tell_guest_to_resume();
   deliver();
   if (!filter_.rules().empty()) announce();
 }

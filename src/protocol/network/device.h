@@ -72,6 +72,7 @@ class Device {
   void clear_traffic() { connections_.clear_traffic(); }
 
   // For operators.
+  ConnectionList list_connections() const { return connections_.list(hooks_.now()); }
   size_t held_bytes() const { return held_bytes_; }
   std::string trouble() const;  // Why the guest's latest dial or look-up failed here, if it did.
 

@@ -25,6 +25,8 @@ bool Device::lets_in(const Arrival& arrival, const Exit& from, Time now) {
     // No tunnel can speak on another's connection, or on one of the hosts' network.
     if (permit.tunnel != from.tunnel || (arrival.opens() && permit.dialled)) return false;
     if (arrival.segment) connection->edge = from.edge;
+    if (arrival.segment && arrival.segment->has(tcp::kAck))
+      connection->acknowledged = arrival.segment->acknowledgment;
     return is_running_;
   }
   if (!arrival.segment || !filter_.may_concern_guest(arrival, from.tunnel)) return false;

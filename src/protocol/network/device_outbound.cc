@@ -13,6 +13,7 @@ bool note_numbers(Connection& connection, const tcp::Segment& segment) {
   if (!segment.has(tcp::kRst))
     connection.numbers = {is_new || segment.has(tcp::kSyn) ? end : connection.numbers->next,
                           segment.acknowledgment};
+  connection.has_sent_fin |= segment.has(tcp::kFin);
   return is_new && !segment.payload.empty();
 }
 
@@ -85,7 +86,7 @@ Connection* Device::dial(const Ends& ends, const tcp::Segment& segment) {
     permit.tunnel = *tunnel;
   }
   dial_trouble_.clear();
-  return &connections_.open(ends, std::move(permit));
+  return &connections_.open(ends, std::move(permit), hooks_.now());
 }
 
 // The newest, since a command that has been started again replaces the one before.
@@ -112,7 +113,7 @@ Connection* Device::answer(const Ends& ends, const tcp::Segment& segment) {
          {segment.source, segment.destination, segment.sequence, segment.acknowledgment, segment.flags});
     return nullptr;
   }
-  Connection& connection = connections_.open(ends, {.tunnel = exit.tunnel});
+  Connection& connection = connections_.open(ends, {.tunnel = exit.tunnel}, hooks_.now());
   connection.edge = exit.edge;
   return &connection;
 }

@@ -76,7 +76,7 @@ class NetworkDevice : public testing::Test {
     holder_.emplace(std::move(journal), Device::Holder{vm_, generation_, kSelf}, Filter(rules_, 0, {}),
                     hooks);
     device().guest_started();
-    EXPECT_THAT(delivered(), ElementsAre(resumed(rules_.empty() ? 0 : rules_.guest_address())));
+    EXPECT_EQ(delivered(), rules_.empty() ? Records{} : Records{resumed(rules_.guest_address())});
     holder_->commit();
   }
   void fail_over() {

@@ -108,6 +108,11 @@ void Node::list_calls(const std::string& name, Callback<CallList> done) {
   primary != nullptr && primary->leased() ? primary->list_calls(std::move(done)) : done(no_primary());
 }
 
+void Node::list_connections(const std::string& name, const Callback<network::ConnectionList>& done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr && primary->leased() ? done(primary->network().list_connections()) : done(no_primary());
+}
+
 void Node::give_up_call(const std::string& name, CallId id, Callback<GivenUp> done) {
   Primary* primary = parts_->primary(name);
   primary != nullptr && primary->leased() ? primary->give_up_call(id, std::move(done)) : done(no_primary());

@@ -258,7 +258,9 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [](Beat&) {},  // Only the pulse takes one, from a datagram.
                  [](OneOf<BackupOrders, BackupReports> auto&) {},               // The daemon takes these.
                  [](OneOf<network::Announcement, network::Outbound> auto&) {},  // So does its edge.
-                 [](OneOf<network::Attachment, network::Inbound> auto&) {},  // No primary has a device yet.
+                 [&](OneOf<network::Attachment, network::Inbound> auto& m) {
+                   if (Primary* held = primary(m.vm)) held->network().on(from, m);
+                 },
                  [&](DataProbe&) { context.send(from, DataEcho{}); },
                  [&](DataEcho&) { context.peers[from].probed_since.reset(); },
                  [&](Ask& m) { on_ask(from, m); },

@@ -106,7 +106,8 @@ struct PendingOutput {
   uint64_t open_swaps = 0;
   uint64_t open_calls = 0;  // But for those that only read.
   uint64_t calls_in_doubt = 0;
-  bool awaited = false;  // The present program has asked it for something, and it is silent.
+  bool awaited = false;           // The present program has asked it for something, and it is silent.
+  uint64_t open_connections = 0;  // Of TCP. They have an entry of their own, which names no outlet.
 };
 
 // A VM, as its holder sees it.
@@ -158,6 +159,7 @@ struct VmStatus {
   std::optional<bool> has_paid;   // The present program has made a payment that nobody has acknowledged.
   std::optional<bool> ever_paid;  // Any of its programs has made one.
   bool undeclared_payer = false;  // It has paid, and has no declaration by which it could be restarted.
+  uint64_t open_connections = 0;  // Of TCP.
 };
 
 // How much a replica's log is worth in a takeover.

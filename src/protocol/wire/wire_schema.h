@@ -116,7 +116,8 @@ KEEL_FIELDS(BackupStatus, (1, sender), (2, head), (3, lag), (4, trouble), (520, 
 KEEL_FIELDS(BackupHostnames, (1, edition), (2, json));
 KEEL_FIELDS(KeptLabels::Label, (1, key), (2, value));
 KEEL_FIELDS(KeptLabels, (1, generation), (2, revision), (3, labels));
-KEEL_FIELDS(PendingOutput, (1, outlet), (2, open_swaps), (3, open_calls), (4, calls_in_doubt), (5, awaited));
+KEEL_FIELDS(PendingOutput, (1, outlet), (2, open_swaps), (3, open_calls), (4, calls_in_doubt), (5, awaited),
+            (720, open_connections));
 KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
@@ -126,7 +127,7 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
             (352, worth_backing_up), (420, pending), (480, keys_full), (500, no_calls_since),
             (520, unstarted), (521, replaces), (560, table_pages), (600, has_paid), (601, ever_paid),
-            (602, undeclared_payer));
+            (602, undeclared_payer), (720, open_connections));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(RulesChange, (1, generation), (2, revision), (3, rules));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
