@@ -83,16 +83,3 @@ The control, which does not hold its output, broke in 144 of 150 seeds. In 83 of
 One new test was wrong. It demands that some segment be lost, but 160 large segments at 2% lose none in one run of 25. It now sends 640 at 3%, and two like it send three times as much as they did.
 
 RFC 9293's rules for arriving segments were checked against its text. For RFCs 5681, 6191, 6298, 7323 and 8985 only quoted passages were at hand, and the others rest on memory and on the tests against Linux.
-
-## What the kernel still needs
-
-[Network](../../../guest/kernel/sockets/network/network.h) is tested with the kernel's real sockets, but has never run in a VM.
-
-1. A `Network::Device` over the runner's packet calls, with a `Timer` for `flush_soon` and for what `flush` returns, and a `flush` before the VM idles. The secret comes from `getrandom`.
-2. An input watcher, which gives packets to `receive` and the note of a resume to `resume`.
-3. `read_address` must accept the VM's own address, and other IPv4 addresses for a TCP `connect`.
-4. `sys_connect` must call `Network::connect`, and then wait for `POLLOUT` or give `EINPROGRESS`. The socket is joined at once, so a second call must tell `EALREADY` from a failure, and `getpeername` succeeds early.
-5. `sys_setsockopt` must wake the socket's other end. Until then an option takes effect at the connection's next activity.
-6. A `close` with a positive `SO_LINGER` does not wait yet. `Connection::all_acknowledged` is what to wait for.
-7. At a program's end: `flush`, wait until the totals have nothing unacknowledged, and then `abort_all`. The budget should follow the VM's memory.
-8. A socket's own queue keeps the capacity that it once needed, outside the budget.
