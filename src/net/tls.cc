@@ -161,7 +161,9 @@ Result<Tls> Tls::for_service(const TlsFiles& files) {
   Result<Loaded> loaded = load_context(files, true);
   if (!loaded) return pass_on(loaded);
   SSL_CTX_set_min_proto_version(loaded->context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_options(loaded->context.get(), SSL_OP_NO_RENEGOTIATION);
+  // Some ask for the certificate only once they have read a request. In TLS 1.2 they renegotiate, which
+  // OpenSSL allows only in its secure form.
+  SSL_CTX_set_post_handshake_auth(loaded->context.get(), 1);
   Tls tls(std::make_shared<State>());
   tls.state_->loaded = std::move(*loaded);
   return tls;

@@ -198,6 +198,9 @@ Result<TlsStream::Next> TlsStream::step_handshake() {
   if (!flushed) return pass_on(flushed);
   if (!*flushed) return Next::write;
   if (status != 1) return Next::read;
+  // A server renegotiates to get the certificate, which resuming with a ticket would skip.
+  if (!SSL_is_server(session_.get())) SSL_set_options(session_.get(), SSL_OP_NO_TICKET);
+  if (speaks_http2()) SSL_set_options(session_.get(), SSL_OP_NO_RENEGOTIATION);  // RFC 9113, section 9.2.1.
   if (tls_.is_for_anyone()) return Next::finish;  // Nobody has vouched for what its certificate says.
   if (const auto identity = read_identity(SSL_get0_peer_certificate(session_.get())))
     revocable_ = tls_.revocations().watch(*identity, socket_->descriptor());
@@ -265,13 +268,21 @@ Result<size_t> TlsStream::read(std::span<char> into) {
   if (drained_ && is_quiet()) return 0;
   if (ERR_peek_error() != 0) ERR_clear_error();  // Other code left it. Looking costs less than clearing.
   size_t got = 0;
-  if (SSL_read_ex(session_.get(), into.data(), into.size(), &got)) return got;
+  const size_t unsent = encrypted_.size();
+  const bool has_read = SSL_read_ex(session_.get(), into.data(), into.size(), &got) != 0;
+  // The peer has asked for a certificate, or for a new handshake, and says no more until it has that.
+  if (encrypted_.size() > unsent && (has_read || SSL_want_read(session_.get()))) {
+    was_asked_again_ = true;
+    std::ignore = flush();
+  }
+  if (has_read) return got;
   if (SSL_want_read(session_.get()) && BIO_should_retry(SSL_get_rbio(session_.get()))) return 0;
   // Once its error has left the queue, OpenSSL reports a fatal alert as it does close_notify.
   if (input_ == Input::open)
     input_ =
         SSL_get_error(session_.get(), 0) == SSL_ERROR_ZERO_RETURN ? Input::ended_in_order : Input::broken;
-  if (certificate_refused(ERR_peek_error())) {
+  // A peer that asked for it late may have read anything.
+  if (!was_asked_again_ && certificate_refused(ERR_peek_error())) {
     return fail(Errc::forbidden, "it refused our certificate: {}", problem());
   }
   return fail(error_ != 0 ? Errc::io : Errc::unavailable, "{}", problem());

@@ -41,7 +41,8 @@ class TlsStream {
   Socket& socket() const { return *socket_; }
 
   // Gives 0 when nothing has arrived, and only then will the socket become readable for what follows.
-  // Errors: Errc::unavailable if the peer closed, io if it reset, forbidden if it refused our certificate.
+  // Errors: Errc::unavailable if the peer closed, io if it reset, forbidden if it refused our certificate
+  // in the handshake.
   Result<size_t> read(std::span<char> into);
   // After Errc::unavailable: whether the peer said that it had sent all, with close_notify.
   bool has_ended_in_order() const;
@@ -80,6 +81,7 @@ class TlsStream {
   size_t sent_ = 0;       // Of `encrypted_`.
   bool drained_ = false;  // The last receive emptied the socket, so the next would be wasted.
   size_t records_ = 0;    // Written under the present key.
+  bool was_asked_again_ = false;
   Input input_ = Input::open;
   int error_ = 0;
 };
