@@ -163,3 +163,25 @@ def test_a_running_cluster_is_checked_through_the_loss_of_every_process(cluster,
                       f"at_unix_s = {before}\nwithin_s = {killed - before}\nuntil_unix_s = {healed}")
     exact = keel("check", history, faults=faults)
     assert exact["faults"] == 2 and exact["failovers"] == 3 and exact["outage_s"] > 0
+
+
+@pytest.mark.alone
+@pytest.mark.network_faults
+@pytest.mark.parametrize("http", ["2", "1.1"])
+def test_every_route_pays_once_through_crashes_and_lost_answers(tmp_path, http):
+    classes = "".join(f"""
+[[class]]
+name = "{through}-{pays}"
+count = 1
+memory_mib = 32
+through = "{through}"
+pays = "{pays}"
+instructions = {{ per_s = 60, bytes = [100, {most}], keys = 50 }}
+""" for through, pays, most in [("gateway", "calls", 100_000), ("gateway", "swaps", 100_000),
+                                ("inbox", "calls", 60_000)])
+    faults = "".join(f'[[fault]]\nat_s = {at}\nkind = "{kind}"\nfor_s = 1.5\n'
+                     'target = "primary:gateway-calls/0"\n' for at, kind in [(1, "crash"), (5, "pause")])
+    rest = (f'[cluster]\nhosts = 4\n[clients]\nhttp = "{http}"\n'
+            '[service]\nreply_ms = [5, 40]\nlose_reply = 0.01\n')
+    report = bench(tmp_path, small(tmp_path, 8, classes + faults + rest))
+    assert report["instructions"] > 1400 and report["failovers"] >= 2

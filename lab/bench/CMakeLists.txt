@@ -1,11 +1,11 @@
 # Reads workloads and judges histories. It needs no cluster.
 keel_library(keel_judge
-  SOURCES chains.cc checks.cc conditions.cc connections.cc fault_file.cc history.cc latency.cc placements.cc recovery.cc
+  SOURCES chains.cc checks.cc conditions.cc connections.cc fault_file.cc history.cc latency.cc overload.cc placements.cc recovery.cc
           records.cc report.cc report_text.cc schedule.cc workload.cc
   DEPS keel_config keel_load nlohmann_json::nlohmann_json)
 
 keel_library(keel_bench
-  SOURCES bank_link.cc chaos.cc ending.cc etcd_puts.cc fleet.cc floor.cc generator.cc host_faults.cc inbox_client.cc meter.cc
+  SOURCES bank_link.cc chaos.cc ending.cc etcd_puts.cc fleet.cc floor.cc gateway_client.cc generator.cc host_faults.cc inbox_client.cc meter.cc
           backup_watch.cc operations.cc run.cc script.cc site.cc targets.cc threads.cc vm_driver.cc watcher.cc workspace.cc
   DEPS keel_client keel_bank_client keel_cluster keel_judge keel_etcd keel_protocol)
 add_dependencies(keel_bench guest_load)

@@ -1,5 +1,6 @@
 #include "bench/bank_link.h"
 
+#include "bank/payments.h"
 #include "load/teller.h"
 
 namespace keel::bench {
@@ -8,7 +9,16 @@ namespace {
 constexpr Duration kPing = 100ms;
 constexpr Duration kPatience = 60s;
 
+// Calls come in no order, so the guest's number for one is in its key.
+Decision decision_of_payment(const bank::AuditEntry& entry, Seconds at) {
+  return {.at = at,
+          .number = std::strtoull(&entry.key[entry.key.rfind('/') + 1], nullptr, 10),
+          .digest = load::outcome_digest(bank::digest_in_payment(entry.value), true, std::nullopt),
+          .stamp = load::stamp_of(entry.value)};
+}
+
 Decision decision_of(const bank::AuditEntry& entry, Seconds at) {
+  if (bank::is_payments_stream(entry.stream)) return decision_of_payment(entry, at);
   const auto found = entry.swapped ? std::nullopt : std::optional<std::string_view>(entry.found);
   Decision decision{
       .at = at,
@@ -70,7 +80,7 @@ Result<> BankLink::finish(const Names& streams, History& history) {
       std::this_thread::sleep_for(kPing);
       continue;
     }
-    if (page->entries.empty()) return {};
+    if (page->entries.empty()) break;
     for (const bank::AuditEntry& entry : page->entries) {
       const auto vm = vms.find(entry.stream);
       if (vm == vms.end()) continue;
@@ -82,6 +92,10 @@ Result<> BankLink::finish(const Names& streams, History& history) {
     offset = page->next;
     deadline = steady_now() + kPatience;
   }
+  for (const auto& [stream, vm] : vms) {
+    if (bank::is_payments_stream(stream)) std::ranges::stable_sort(vm->decisions, {}, &Decision::number);
+  }
+  return {};
 }
 
 }  // namespace keel::bench

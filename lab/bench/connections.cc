@@ -41,20 +41,21 @@ Connections::Connections(const Executor& executor, const Tls& tls, const Profile
     hosts_.try_emplace(name.value, executor, tls, address, http2);
 }
 
-bool Connections::has_credit(const std::string& host, size_t open) {
+bool Connections::has_credit(const std::string& host, size_t open, Door door) {
   if (open < kAlwaysOpen) return true;
   Host& to = hosts_.at(host);
-  const std::optional<size_t> free = to.http.credit(to.address);
+  const std::optional<size_t> free = to.http.credit(to.at(door));
   return !free || open < kOpenPerFree * *free;
 }
 
-void Connections::warm() {
-  for (auto& [name, host] : hosts_) host.http.warm(host.address);
+void Connections::warm(Door door) {
+  for (auto& [name, host] : hosts_) host.http.warm(host.at(door));
 }
 
-Connections::CallId Connections::send(const std::string& host, HttpCall call, Callback<HttpResponse> done) {
+Connections::CallId Connections::send(const std::string& host, HttpCall call, Callback<HttpResponse> done,
+                                      Door door) {
   Host& to = hosts_.at(host);
-  return to.http.send(to.address, std::move(call), std::move(done));
+  return to.http.send(to.at(door), std::move(call), std::move(done));
 }
 
 }  // namespace keel::bench

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "bank/payments.h"
 #include "base/codec.h"
 #include "config/files.h"
 #include "protocol/limits.h"
@@ -14,6 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint16_t kServicePort = 8080;
 constexpr Duration kCreatePatience = 30s;
 constexpr Duration kLeastFillPatience = 60s;
 constexpr uint64_t kSlowestFillMibPerSecond = 10;
@@ -58,13 +60,21 @@ Result<> create_vms(const Site& site, const Workload& workload, Fleet& fleet, co
   return site.in_parallel(workload.vms(), [&](ApiClient& api, size_t vm) -> Result<> {
     if (cancelled()) return fail(Errc::io, "interrupted");
     const VmClass& vms = workload.classes[workload.class_of(vm)];
-    const Result<Json> made = create(api, {fleet.names[vm], *program, vms.memory_mib, vms.disk_mib});
+    VmSpec spec{fleet.names[vm], *program, vms.memory_mib, vms.disk_mib};
+    if (vms.is_service()) spec.http_port = kServicePort;
+    if (vms.pays_by_calls) spec.outlets = load::kPaymentsOutlet;
+    if (vms.through_gateway) spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
+    spec.concurrency = vms.concurrency;
+    const Result<Json> made = create(api, spec);
     if (!made) return pass_on(made);
     fleet.streams[vm] = stream_name(VmId{std::stoull(made->at("id").get<std::string>(), nullptr, 16)});
     const Names hosts =
         made->at("goal").is_object() ? made->at("goal").at("hosts").get<Names>() : site.hosts();
-    fleet.routes[vm] = {fleet.names[vm], hosts.front(), hosts};
-    return {};
+    fleet.routes[vm] = {fleet.names[vm], hosts.front(), hosts, vms.is_service()};
+    if (vms.pays_by_calls) fleet.streams[vm] = bank::payments_stream(account_of(fleet.run, vm));
+    if (!vms.through_gateway) return {};
+    const std::string& hostname = fleet.routes[vm].hostname = fmt::format("vm-{}.{}.test", vm, fleet.run);
+    return api.json("POST", vm_target(spec.name) + "/expose?hostname=" + hostname).map([](const Json&) {});
   });
 }
 

@@ -69,10 +69,12 @@ Generator::Generator(const Workload& workload, const Profile& profile, const Tls
         thread.io.executor(), thread.connections, Arrivals(workload, rates, vm),
         workload.classes[workload.class_of(vm)].instructions.chain, std::move(routes[vm]), tally_));
   }
+  const bool uses_gateways = std::ranges::any_of(workload.classes, &VmClass::through_gateway);
   for (const auto& thread : threads_) {
-    run_soon(thread->io.executor(), [&connections = thread->connections] {
+    run_soon(thread->io.executor(), [&connections = thread->connections, uses_gateways] {
       ask_for_slice(0, kShortSlice);
-      connections.warm();
+      connections.warm(Door::api);
+      if (uses_gateways) connections.warm(Door::gateway);
     });
   }
 }

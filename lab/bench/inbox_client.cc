@@ -11,10 +11,12 @@ constexpr Duration kLeastPatience = 100ms;
 constexpr Duration kMostPatience = 2s;
 constexpr Duration kCallTimeout = 20s;  // A host gives up sooner.
 constexpr size_t kMostExtras = 4;
-constexpr size_t kMostWrongAnswers = 100;
 
-void note_wrong(VmRoute& route, std::string what) {
-  if (route.wrong_answers.size() < kMostWrongAnswers) route.wrong_answers.push_back(std::move(what));
+// A service's reply is its whole response.
+std::string body_of(std::string response) {
+  constexpr std::string_view kEndOfHead = "\r\n\r\n";
+  const size_t end = response.find(kEndOfHead);
+  return std::move(end == std::string::npos ? response : response.erase(0, end + kEndOfHead.size()));
 }
 
 bool is_final(int status) { return status >= 400 && status < 500 && status != 404 && status != 429; }
@@ -78,7 +80,7 @@ void InboxClient::on_response(uint64_t number, Connections::CallId call, const s
   const bool was_extra = extra != extras_.end();
   if (was_extra) {
     if (replied && extra->reply && *extra->reply != response->body) {
-      note_wrong(route_, fmt::format("request {} of client {} got two different replies", number, client_));
+      route_.note_wrong(fmt::format("request {} of client {} got two different replies", number, client_));
     }
     extras_.erase(extra);
   }
@@ -111,14 +113,14 @@ void InboxClient::on_reply(uint64_t number, const std::string& host, HttpRespons
     // An old primary that gave the news itself is passing the other requests on as well.
     if (host != old) resend_if([&](const Request& other) { return other.host == old; });
   }
-  request.done(std::move(response.body));
+  request.done(route_.is_service ? body_of(std::move(response.body)) : std::move(response.body));
 }
 
 void InboxClient::on_failure(uint64_t number, Request& request, const Result<HttpResponse>& response) {
   if (response && is_final(response->status)) {
     const std::string why = fmt::format("request {} of client {} was refused: {} {}", number, client_,
                                         response->status, response->body);
-    note_wrong(route_, why);
+    route_.note_wrong(why);
     open_.extract(number).mapped().done(fail(Errc::conflict, "{}", why));
   } else if (response && response->status == 429) {
     ++route_.refused_as_busy;

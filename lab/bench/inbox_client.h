@@ -9,30 +9,19 @@
 #include <map>
 
 #include "bench/connections.h"
-#include "bench/history.h"
+#include "bench/courier.h"
 #include "net/timer.h"
 
 namespace keel::bench {
 
-// What the clients of one VM know and have seen.
-struct VmRoute {
-  std::string name;
-  std::string primary;
-  Names members;
-  uint64_t refused_as_busy = 0;
-  std::vector<std::string> wrong_answers;
-};
-
 // Lives on the thread of `executor`.
-class InboxClient {
+class InboxClient final : public Courier {
  public:
   InboxClient(const Executor& executor, Connections& connections, VmRoute& route, std::string client);
 
-  // `done` fails only if the inbox refuses the request for good.
-  void submit(std::string body, Callback<std::string> done);
-  // From the oldest unanswered number to the next. The inbox remembers only so many.
-  uint64_t span() const { return open_.empty() ? 0 : next_number_ - open_.begin()->first; }
-  bool has_credit() const { return connections_.has_credit(route_.primary, open_.size()); }
+  void submit(std::string body, Callback<std::string> done) override;
+  uint64_t span() const override { return open_.empty() ? 0 : next_number_ - open_.begin()->first; }
+  bool has_credit() const override { return connections_.has_credit(route_.primary, open_.size()); }
 
  private:
   struct Request {

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "bench/latency.h"
+#include "bench/overload.h"
 #include "bench/recovery.h"
 #include "bench/report_keys.h"
 #include "protocol/ports/wait_stages.h"
@@ -64,6 +65,13 @@ void add_latencies(Report& report, const History& history, const Latencies& late
   }
   report["burst_s"] = worst(lengths);
   report["after_burst_ms"] = percentile_ms(tails, 1);
+}
+
+void add_overload(Report& report, const Overload& overload) {
+  report["best_per_s"] = overload.best_per_s;
+  report["overload"] = rounded(overload.times);
+  report["goodput_kept"] = rounded(overload.goodput_kept);
+  report["after_backlog_p99_ms"] = percentile_ms(overload.after_backlog, 0.99);
 }
 
 void add_recovery(Report& report, const Recovery& recovery) {
@@ -154,7 +162,7 @@ Report check_holds(const Report& report, const std::vector<Hold>& holds) {
   Report checked = Report::array();
   const auto add = [&](const std::string& key, const Report& value, double limit) {
     // A limit on a figure that the run could not measure has not been shown to hold.
-    const bool held = value.is_number() && (key == kLowerLimitKey ? value >= limit : value <= limit);
+    const bool held = value.is_number() && (is_lower_limit(key) ? value >= limit : value <= limit);
     checked.push_back({{"key", key}, {"limit", limit}, {"value", value}, {"held", held}});
   };
   for (const Hold& hold : holds) {
@@ -224,6 +232,7 @@ Report judge(const History& history, bool with_series) {
                       return fault.kind != FaultKind::snapshot;
                     })}};
   add_latencies(report, history, latencies);
+  add_overload(report, measure_overload(history, decided));
   add_recovery(report, recovery);
   report["by_fault"] = by_fault(recovery, latencies);
   add_costs(report, history);

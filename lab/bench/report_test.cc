@@ -96,6 +96,19 @@ TEST_F(ReportTest, HasEveryKeyThatAHoldMayName) {
   EXPECT_THAT(report_text(all), testing::EndsWith("PASSED\n"));
 }
 
+TEST_F(ReportTest, GoodputIsJudgedOnlyWhileMoreIsDueThanCanBeDecided) {
+  for (int i = 0; i < 10; ++i) settle(2, 1, 1.5);
+  EXPECT_TRUE(report()["goodput_kept"].is_null());
+  for (int i = 0; i < 20; ++i) settle(2, 2, i < 8 ? 2.5 : i < 18 ? 3.5 : 4.5);
+  settle(2, 7.4, 7.45);
+  settle(2, 7.6, 7.602);
+  const Report all = report();
+  EXPECT_EQ(all["best_per_s"], 10);
+  EXPECT_EQ(all["overload"], 2);
+  EXPECT_EQ(all["goodput_kept"], 0.8);
+  EXPECT_EQ(all["after_backlog_p99_ms"], 2);
+}
+
 TEST_F(ReportTest, PercentilesLeaveOutWarmUpProbesAndDisturbedVms) {
   settle(2, -0.5, 9);
   for (int i = 1; i <= 100; ++i) settle(2, 50, 50 + i / 1000.0);

@@ -25,7 +25,7 @@ std::string hold_line(const Report& hold) {
                                    : hold["held"]          ? "held"
                                                            : "MISSED";
   return line(key, fmt::format("{}, at {} {}: {}", figure(hold["value"]),
-                               key == kLowerLimitKey ? "least" : "most", figure(hold["limit"]), verdict));
+                               is_lower_limit(key) ? "least" : "most", figure(hold["limit"]), verdict));
 }
 
 // Signs that the waits are the bench's own, and say little of the cluster.

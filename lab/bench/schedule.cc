@@ -53,6 +53,8 @@ load::Rate Rates::of(VmIndex vm, RateKind kind) const {
   return rate;
 }
 
+std::string account_of(std::string_view run, VmIndex vm) { return fmt::format("{}-{}", run, vm); }
+
 load::Setup setup_for(const Workload& workload, const Rates& rates, VmIndex vm, std::string_view keys) {
   constexpr uint64_t kRoomForProbes = 8192;
   const VmClass& vms = workload.classes[workload.class_of(vm)];
@@ -66,7 +68,9 @@ load::Setup setup_for(const Workload& workload, const Rates& rates, VmIndex vm, 
                     .chain = load.chain,
                     .toggle = load.toggle,
                     .keys = std::min(all_keys, expected),
-                    .instructions = expected + kRoomForProbes},
+                    .instructions = expected + kRoomForProbes,
+                    .is_service = vms.is_service(),
+                    .account = vms.pays_by_calls ? account_of(keys, vm) : ""},
           .memory = vms.memory,
           .disk = vms.disk,
           .touches = rates.of(vm, RateKind::memory),

@@ -19,6 +19,7 @@ class Rates {
 
 // `keys` starts the name of every key of this run.
 load::Setup setup_for(const Workload& workload, const Rates& rates, VmIndex vm, std::string_view keys);
+std::string account_of(std::string_view run, VmIndex vm);  // At the bank, for a VM that pays by calls.
 
 // What a whole run is expected to ask for, warm-up included.
 struct Totals {

@@ -1,6 +1,7 @@
 #include "bench/vm_driver.h"
 
 #include "base/codec.h"
+#include "bench/gateway_client.h"
 #include "load/content.h"
 #include "protocol/limits.h"
 
@@ -13,6 +14,11 @@ uint64_t window_for(uint32_t chain) {
   static_assert(kWindow <= limits::kOpenRequests && 2 * kWindow <= limits::kRememberedReplies);
   const size_t reply_bytes = 256 + chain * sizeof(load::SwapSeen);
   return std::min(kWindow, limits::kRememberedReplyBytes / 2 / reply_bytes);
+}
+
+std::unique_ptr<Courier> courier_for(const Executor& executor, Connections& connections, VmRoute& route) {
+  if (route.hostname.empty()) return std::make_unique<InboxClient>(executor, connections, route, "bench");
+  return std::make_unique<GatewayClient>(executor, connections, route);
 }
 
 std::string request_body(load::Instruction instruction, Seconds now) {
@@ -28,7 +34,7 @@ VmDriver::VmDriver(const Executor& executor, Connections& connections, Arrivals 
                    VmRoute route, Tally& tally)
     : route_(std::move(route)),
       tally_(tally),
-      instructions_(executor, connections, route_, "bench"),
+      instructions_(courier_for(executor, connections, route_)),
       orders_(executor, connections, route_, "bench-orders"),
       arrivals_(std::move(arrivals)),
       chain_(chain),
@@ -80,8 +86,8 @@ void VmDriver::send_waiting() {
   for (; !waiting_.empty() && has_room(); waiting_.pop_front()) {
     const uint32_t id = waiting_.front().id;
     record_[id].sent = clock_->now();
-    instructions_.submit(request_body(std::move(waiting_.front()), record_[id].sent),
-                         [this, id](Result<std::string> reply) { on_receipt(id, std::move(reply)); });
+    instructions_->submit(request_body(std::move(waiting_.front()), record_[id].sent),
+                          [this, id](Result<std::string> reply) { on_receipt(id, std::move(reply)); });
   }
 }
 

@@ -40,7 +40,7 @@ class VmDriver {
   // What has not been sent by now never is.
   void stop_sending();
   // Whether all that was sent has been answered.
-  bool at_rest() const { return instructions_.span() == 0 && orders_.span() == 0; }
+  bool at_rest() const { return instructions_->span() == 0 && orders_.span() == 0; }
   // Whatever is still to come goes in as never sent.
   void move_record_to(VmHistory& history, std::vector<uint64_t>& chain_keys);
 
@@ -50,13 +50,13 @@ class VmDriver {
   void probe_outage();
   void await_probe(Seconds due);
   void arrive(Seconds scheduled, load::Instruction instruction);
-  bool has_room() const { return instructions_.span() < window_ && instructions_.has_credit(); }
+  bool has_room() const { return instructions_->span() < window_ && instructions_->has_credit(); }
   void send_waiting();
   void on_receipt(uint32_t id, Result<std::string> reply);
 
   VmRoute route_;
   Tally& tally_;
-  InboxClient instructions_;
+  std::unique_ptr<Courier> instructions_;
   InboxClient orders_;
   Arrivals arrivals_;
   uint32_t chain_;

@@ -16,6 +16,7 @@ constexpr double kHighestExponent = 16;
 constexpr uint32_t kMostVms = 100'000;
 constexpr uint32_t kLongestChain = 1000;  // Its receipt fits one reply.
 constexpr uint32_t kMostBlocks = 1024;
+constexpr uint32_t kUsualConcurrency = 256;
 
 double share(const TomlTable& in, std::string_view key, double fallback = 0) {
   return in.within<double>(key, 0, 1, fallback);
@@ -39,7 +40,7 @@ load::Range range(const TomlTable& in, std::string_view key, uint32_t most, load
   return fallback;
 }
 
-InstructionLoad read_instructions(const TomlTable& in, const Workload& workload) {
+InstructionLoad read_instructions(const TomlTable& in, const Workload& workload, const VmClass& vms) {
   const InstructionLoad usual;
   const InstructionLoad load{
       .per_s = rate(in, "per_s"),
@@ -47,7 +48,7 @@ InstructionLoad read_instructions(const TomlTable& in, const Workload& workload)
       .batch = range(in, "batch", 1'000'000, usual.batch),
       .on_s = seconds(in, "on_s"),
       .off_s = seconds(in, "off_s"),
-      .bytes = range(in, "bytes", limits::kRequest, usual.bytes),
+      .bytes = range(in, "bytes", vms.through_gateway ? limits::kGatewayBody : limits::kRequest, usual.bytes),
       .keys = in.within<uint32_t>("keys", 0, UINT32_MAX, usual.keys),
       .key_zipf = exponent(in, "key_zipf"),
       .shared = share(in, "shared"),
@@ -56,6 +57,7 @@ InstructionLoad read_instructions(const TomlTable& in, const Workload& workload)
   if (load.arrival == Arrival::on_off && load.off_s > 0 && load.on_s < 1e-6) {
     in.reject("on_s", "must be above 0 when arrival is on_off");
   }
+  if (load.toggle && vms.pays_by_calls) in.reject("values", "is for swaps");
   if (load.shared > 0 && workload.shared_keys == 0) in.reject("shared", "needs service.shared_keys");
   if (load.shared < 1 && load.keys == 0) in.reject("keys", "must be at least 1, unless shared is 1");
   return load;
@@ -92,10 +94,14 @@ VmClass read_class(const TomlTable& in, const Workload& workload) {
               .memory_mib = in.within<uint64_t>("memory_mib", 1, limits::kMemory / MiB),
               .disk_mib = in.within<uint64_t>("disk_mib", 0, limits::kDisk / MiB, 0),
               .filled = share(in, "filled"),
-              .vm_zipf = exponent(in, "vm_zipf")};
+              .vm_zipf = exponent(in, "vm_zipf"),
+              .through_gateway = in.one_of("through", {"inbox", "gateway"}, 0) == 1,
+              .pays_by_calls = in.one_of("pays", {"swaps", "calls"}, 0) == 1};
+  if (vms.is_service())
+    vms.concurrency = in.within<uint32_t>("concurrency", 1, limits::kOpenRequests, kUsualConcurrency);
   if (vms.name.empty()) in.reject("name", "must not be empty");
   if (std::ranges::count(workload.classes, vms.name, &VmClass::name) > 0) in.reject("name", "is used twice");
-  if (in.has("instructions")) vms.instructions = read_instructions(in.table("instructions"), workload);
+  if (in.has("instructions")) vms.instructions = read_instructions(in.table("instructions"), workload, vms);
   if (in.has("memory")) {
     const TomlTable memory = in.table("memory");
     vms.pages_per_s = rate(memory, "pages_per_s");

@@ -43,11 +43,16 @@ struct VmClass {
   uint64_t disk_mib = 0;
   double filled = 0;
   double vm_zipf = 0;
+  bool through_gateway = false;
+  bool pays_by_calls = false;
+  uint32_t concurrency = 0;  // Of a service.
   InstructionLoad instructions;
   double pages_per_s = 0;
   load::MemoryPlan memory;
   double writes_per_s = 0;
   load::DiskPlan disk;
+
+  bool is_service() const { return through_gateway || pays_by_calls; }
 };
 
 inline constexpr double kMaxWritesPerSecond = 5000;

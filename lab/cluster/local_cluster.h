@@ -21,13 +21,14 @@ inline constexpr size_t kMaxLocalHosts = 200;
 struct LocalOptions {
   // Created if missing. If it already holds a cluster, that one starts again with its data and its shape.
   std::filesystem::path directory;
-  size_t hosts = 4;            // Named h1, h2, ...
-  size_t racks = 4;            // Named r1, r2, ...; the hosts are dealt out in turn.
-  size_t sites = 0;            // Named s1, s2, ...; the racks are dealt out in turn. With 0, none is named.
-  double site_delay_ms = 0;    // Added to each packet from one site to another. It needs a private network.
-  size_t lease_members = 0;    // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
-  bool etcd_outlet = false;    // Guests' swaps go to the lease store's etcd, not to the bank.
-  double repair_after_s = 30;  // How long a host may be away before its replicas are rebuilt elsewhere.
+  size_t hosts = 4;              // Named h1, h2, ...
+  size_t racks = 4;              // Named r1, r2, ...; the hosts are dealt out in turn.
+  size_t sites = 0;              // Named s1, s2, ...; the racks are dealt out in turn. With 0, none is named.
+  double site_delay_ms = 0;      // Added to each packet from one site to another. It needs a private network.
+  size_t lease_members = 0;      // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
+  bool etcd_outlet = false;      // Guests' swaps go to the lease store's etcd, not to the bank.
+  bool payments_outlet = false;  // Adds the outlet `payments`, for keyed calls to the bank.
+  double repair_after_s = 30;    // How long a host may be away before its replicas are rebuilt elsewhere.
   bool no_stand_ins = false;
   bool backups = false;  // Of every VM, to `backups` in the directory, for the key in `backup.key` there.
   std::optional<uint64_t> poll_us;

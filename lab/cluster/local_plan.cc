@@ -130,6 +130,19 @@ LeaseMemberSpec describe_member(const Shape& shape, uint64_t index) {
   return member;
 }
 
+// Each host shows the bank its own certificate.
+HttpOutletConfig payments_at(const Address& bank) {
+  const TlsFiles files = tls_files({});
+  return {.address = bank,
+          .authority = to_string(bank),
+          .path = "/v1/payments",
+          .ca = files.ca,
+          .certificate = files.certificate,
+          .key = files.key,
+          .terms = {.key_header = "Idempotency-Key", .key_lifetime = 24h},
+          .idle = 60s};
+}
+
 ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   ClusterSpec spec{.name = "local", .bank = Address{shape.address(2), kBankPort}};
   for (uint64_t index = 0; index < shape.hosts; ++index) {
@@ -149,6 +162,7 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   OutletConfig& outlet = spec.shared.outlets[kDefaultOutlet];
   if (!shape.etcd_outlet) outlet.addresses = {*spec.bank};
   outlet.kind = shape.etcd_outlet ? OutletKind::etcd : OutletKind::bank;
+  if (options.payments_outlet) spec.shared.http_outlets["payments"] = payments_at(*spec.bank);
   spec.shared.memory_mib = spec.shared.disk_mib = kCapacityMib;
   spec.shared.log_mib = std::min(spec.shared.log_mib, kSharedLogMib / shape.hosts);
   spec.shared.repair_after_s = options.repair_after_s;

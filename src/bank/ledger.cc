@@ -1,5 +1,6 @@
 #include "bank/ledger.h"
 
+#include "bank/payments.h"
 #include "protocol/limits.h"
 
 namespace keel::bank {
@@ -82,6 +83,24 @@ void Ledger::send(const std::string& name, Token token, Batch batch, Time now,
   }
   const uint64_t first = batch.first;
   waiting.emplace(first, Early{std::move(batch), now + kTurnWait, std::move(done)});
+}
+
+Result<> Ledger::pay(const std::string& account, const std::string& key, std::string paid) {
+  std::string stream = payments_stream(account);
+  std::string whole_key = stream + '/' + key;
+  if (!limits::valid_name(account) || key.empty() || whole_key.size() > limits::kKey)
+    return fail(Errc::invalid, "a payment needs a valid account, and a short Idempotency-Key");
+  if (const std::optional<std::string> first = value(whole_key))
+    return *first == paid ? Result<>() : fail(Errc::conflict, "the key was first used for another payment");
+  const uint64_t last = last_applied(stream);
+  commit({.kind = AuditKind::applied,
+          .stream = std::move(stream),
+          .number = last + 1,
+          .settled = last,
+          .key = std::move(whole_key),
+          .value = std::move(paid),
+          .swapped = true});
+  return {};
 }
 
 void Ledger::expire(Time now) {

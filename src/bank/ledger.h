@@ -29,6 +29,8 @@ class Ledger {
   Result<Opened> open(const std::string& stream, Token token);
   void send(const std::string& stream, Token token, Batch batch, Time now,
             Callback<std::vector<Outcome>> done);
+  // As in payments.h. A repeat changes nothing, and Errc::conflict says that its key had another value.
+  Result<> pay(const std::string& account, const std::string& key, std::string value);
   // Refuses the batches that have waited kTurnWait.
   void expire(Time now);
 

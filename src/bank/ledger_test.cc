@@ -43,6 +43,16 @@ class LedgerTest : public testing::Test {
   Ledger ledger{[this](AuditEntry entry) { audit.push_back(std::move(entry)); }};
 };
 
+TEST_F(LedgerTest, APaymentIsMadeOnceForEachKeyEvenAfterAReplay) {
+  ASSERT_TRUE(ledger.pay("a", "k", "5") && ledger.pay("a", "k", "5") && ledger.pay("a", "l", "5"));
+  EXPECT_THAT(audit_from(1), ElementsAre(Pair(applied, 1), Pair(applied, 2)));
+  Ledger later([](const AuditEntry&) { FAIL(); });
+  for (const AuditEntry& entry : audit) ASSERT_TRUE(later.replay(entry));
+  EXPECT_TRUE(later.pay("a", "k", "5"));
+  EXPECT_EQ(later.pay("a", "k", "6").error().code, Errc::conflict);
+  EXPECT_EQ(later.pay("a", "", "6").error().code, Errc::invalid);
+}
+
 TEST_F(LedgerTest, TellsALowerGenerationFromALowerAttempt) {
   EXPECT_EQ(code(send(1, 2, 0, {{1}, 9})), Errc::fenced);
   EXPECT_EQ(code(send(1, 1, 0, {{2}, 1})), Errc::fenced);

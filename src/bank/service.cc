@@ -7,6 +7,7 @@
 #include "bank/ledger.h"
 #include "bank/log_writer.h"
 #include "bank/operator_json.h"
+#include "bank/payments.h"
 #include "base/lifetime.h"
 #include "client/number.h"
 #include "host/revocation_file.h"
@@ -40,6 +41,10 @@ bool is_revocation(const HttpRequest& request) {
 
 bool is_send(const HttpRequest& request) {
   return request.caller.role == Role::host && is(request, "POST", {"v1", "streams", "*", "send"});
+}
+
+bool is_payment(const HttpRequest& request) {
+  return request.caller.role == Role::host && is(request, "POST", {"v1", "payments", "*"});
 }
 
 Result<uint64_t> number_in(const HttpRequest& request, const char* name, uint64_t fallback) {
@@ -82,16 +87,18 @@ class HttpService final : public Service {
     if (!log) return pass_on(log);
     log_ = std::move(*log);
 
-    auto server = HttpServer::start(executor, tls,
-                                    {.listen = options.listen,
-                                     .handler = std::bind_front(&HttpService::handle, this),
-                                     .body_limit =
-                                         [](const HttpRequest& request) {
-                                           return is_revocation(request) ? host::kMostRevokedBytes : kMaxBody;
-                                         },
-                                     .max_connections = kMaxConnections,
-                                     .connection_loops = options.connection_loops,
-                                     .handled_in_place = is_send});
+    auto server = HttpServer::start(
+        executor, tls,
+        {.listen = options.listen,
+         .handler = std::bind_front(&HttpService::handle, this),
+         .body_limit =
+             [](const HttpRequest& request) {
+               return is_revocation(request) ? host::kMostRevokedBytes : kMaxBody;
+             },
+         .max_connections = kMaxConnections,
+         .connection_loops = options.connection_loops,
+         .handled_in_place =
+             [](const HttpRequest& request) { return is_send(request) || is_payment(request); }});
     if (!server) return pass_on(server);
     server_ = std::move(*server);
     expire_early_batches();
@@ -110,17 +117,52 @@ class HttpService final : public Service {
     Result<std::vector<Outcome>> outcomes;
   };
 
+  struct Payment {
+    Identity caller;
+    std::string account;
+    std::string key;
+    std::string value;
+    Executor connection;
+    HttpRespond respond;
+  };
+
   // Reading a batch and writing its answer take longer than deciding it, so the connection's thread does
   // both.
   void take_send(HttpRequest request, const HttpRespond& respond) {
     const auto call =
         std::make_shared<SendCall>(SendCall{std::move(request.caller), std::move(request.path[2]),
                                             parse(request.body, read_send), request.executor, respond});
-    boost::asio::post(executor_, lifetime_.guard([this, call] {
+    to_ledger(call, &HttpService::serve_send);
+  }
+
+  void take_payment(HttpRequest request, const HttpRespond& respond) {
+    to_ledger(std::make_shared<Payment>(Payment{std::move(request.caller), std::move(request.path[2]),
+                                                std::move(request.headers["idempotency-key"]),
+                                                payment_value(request.body), request.executor, respond}),
+              &HttpService::serve_payment);
+  }
+
+  template <class Call>
+  void to_ledger(const std::shared_ptr<Call>& call,
+                 void (HttpService::*serve)(const std::shared_ptr<Call>&)) {
+    boost::asio::post(executor_, lifetime_.guard([this, call, serve] {
       revoked_.check(call->caller)
-          .and_then([&] { return imitation_.admit([this, call] { serve_send(call); }); })
+          .and_then([&] { return imitation_.admit([this, call, serve] { (this->*serve)(call); }); })
           .map_error([&](const Error& error) { call->respond(error_response(error)); });
     }));
+  }
+
+  void serve_payment(const std::shared_ptr<Payment>& call) {
+    const Result<> paid =
+        check_backlog().and_then([&] { return ledger_.pay(call->account, call->key, call->value); });
+    const std::optional<Duration> delay = paid ? imitation_.draw_delay() : Duration{};
+    const auto answer = [call, paid] {
+      call->respond(paid ? HttpResponse{201, serialize(Object{{"key", call->key}})}
+                         : error_response(paid.error()));
+    };
+    log_->sync([call, delay, answer] {
+      if (delay) run_after(call->connection, *delay, answer);
+    });
   }
 
   void serve_send(const std::shared_ptr<SendCall>& call) {
@@ -148,6 +190,7 @@ class HttpService final : public Service {
 
   void handle(HttpRequest request, const HttpRespond& respond) {
     if (is_send(request)) return take_send(std::move(request), respond);
+    if (is_payment(request)) return take_payment(std::move(request), respond);
     const auto answer_error = [respond](const Error& error) { respond(error_response(error)); };
     // A request can lie in a socket's buffer from before the revocation closed its connection.
     if (const Result<> valid = revoked_.check(request.caller); !valid) {

@@ -37,8 +37,9 @@ bool printable(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, [](char c) { return c > ' ' && c < 0x7f; });
 }
 
-std::string head_of(const HttpCall& request, const Address& address) {
-  std::string head = fmt::format("{} {} HTTP/1.1\r\nhost: {}\r\n", request.method, request.target, address);
+std::string head_of(const HttpCall& request, std::string_view authority) {
+  std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
+  if (!request.headers.contains("host")) add_header(head, "host", authority);
   for (const auto& [name, value] : request.headers) add_header(head, name, value);
   if (!request.body.empty()) add_header(head, "content-type", request.content_type);
   if (!request.body.empty() || request.method != "GET") {
@@ -180,7 +181,7 @@ void HttpPool::transmit(CallId id, Place connection) {
   call.connection = connection;
   call.sent_at = steady_now();
   if (!call.body.empty()) call.request.body = call.body.view();
-  const std::string head = head_of(call.request, address_);
+  const std::string head = head_of(call.request, authority_);
   // If the write fails, so does the read, after any early answer that explains why.
   connection->writer.send(head, std::move(call.request.body), [](const Result<>&) {});
 }
@@ -308,7 +309,7 @@ void HttpPool::transmit_shared(CallId id, uint64_t shared, Http2Client& connecti
                  {":path", request.target}};
   for (auto& [name, value] : request.headers) {
     make_printable(value);
-    head.emplace_back(name, value);
+    name == "host" ? void(head[2].second = value) : void(head.emplace_back(name, value));
   }
   if (!call.body.empty())
     head.insert(head.end(), {{"content-type", request.content_type}, {"content-length", length}});

@@ -1,6 +1,6 @@
 set(sources content.cc disk_load.cc ledger.cc load_guest.cc memory_load.cc numbers.cc teller.cc)
 
-keel_guest(load main.cc ${sources} DEPS Boost::headers)
+keel_guest(load main.cc service.cc ${sources} DEPS Boost::headers)
 target_include_directories(guest_load PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/lab/guests)
 
 # Every replica of every VM stores the program.

@@ -29,6 +29,8 @@ class Devices {
   // The swap's number.
   virtual uint64_t swap(std::string_view key, std::optional<std::string_view> expected,
                         std::string_view value) = 0;
+  // A keyed call, numbered as swaps are. Only a service can make one.
+  virtual uint64_t pay(std::string_view account, std::string_view key, std::string_view body) = 0;
   virtual void reply(uint64_t ticket, std::string_view body) = 0;
 };
 

@@ -73,6 +73,9 @@ class FakeVm final : public Devices {
     swaps.push_back({std::string(key), std::optional<std::string>(expected), std::string(value)});
     return swaps.size();
   }
+  uint64_t pay(std::string_view, std::string_view key, std::string_view body) override {
+    return swap(key, std::nullopt, body);
+  }
   void reply(uint64_t ticket, std::string_view body) override { replies[ticket] = body; }
 
   std::vector<char> memory;

@@ -13,8 +13,10 @@ constexpr double kGraceSeconds = 0.1;
 // During a burst, how much background work may go between two pieces of it.
 constexpr int kPiecesBesideBurst = 256;
 
-// For the heap, which holds the open instructions and their receipts.
-size_t spare_pages(const Setup& setup) {
+// For the heap, which holds the open instructions and their receipts. A service's messages pass through
+// there too, and it is given requests only while it has memory free.
+size_t spare_pages(Devices& devices, const Setup& setup) {
+  if (setup.swaps.is_service) return devices.memory_size() / kPage / 2;
   return pages_for(std::min(512 * KiB + setup.swaps.chain * 32 * KiB, 5 * MiB));
 }
 
@@ -25,13 +27,14 @@ LoadGuest::Parts::Parts(Devices& devices, const Setup& setup)
       numbers(devices, setup.swaps.instructions),
       teller(devices, numbers, ledger, setup),
       disk(devices, ledger, devices.disk_blocks() - numbers.disk_blocks(), setup),
-      memory(devices, ledger, devices.disk_blocks(), spare_pages(setup), setup) {}
+      memory(devices, ledger, devices.disk_blocks(), spare_pages(devices, setup), setup) {}
 
 std::string LoadGuest::set_up(const Setup& setup) {
   if (parts_) return "it has been set up already";
   const uint64_t pages = devices_.memory_size() / kPage;
   const uint64_t ledger_pages = pages_for((devices_.disk_blocks() + pages) * sizeof(uint32_t));
-  const uint64_t needed = ledger_pages + pages / 8 + setup.disk.blocks.max + spare_pages(setup) + 64;
+  const uint64_t needed =
+      ledger_pages + pages / 8 + setup.disk.blocks.max + spare_pages(devices_, setup) + 64;
   if (needed >= devices_.memory_free() / kPage) return "its memory is too small for this disk and this chain";
   parts_ = std::make_unique<Parts>(devices_, setup);
   end_ = setup.end;

@@ -13,7 +13,9 @@
 
 namespace keel::load {
 
-inline constexpr uint32_t kMessageVersion = 2;
+inline constexpr uint32_t kMessageVersion = 3;
+
+inline constexpr const char* kPaymentsOutlet = "payments";
 
 enum class Locality : uint8_t { uniform, zipf, sweep };
 
@@ -50,6 +52,8 @@ struct SwapPlan {
   bool toggle = false;
   uint64_t keys = 0;          // About how many different ones, and
   uint64_t instructions = 0;  // how many of these to expect. Both only size tables.
+  bool is_service = false;    // Its outcomes come in any order.
+  std::string account;  // If it is set, calls take the place of swaps. The key of each ends in its number.
 };
 
 // Answered, with Ready, once the data is filled.

@@ -1,6 +1,7 @@
 #include "load/teller.h"
 
 #include <cstring>
+#include <utility>
 
 #include "load/content.h"
 #include "protocol/limits.h"
@@ -55,8 +56,8 @@ std::string Teller::name_of(uint64_t key) const {
 
 void Teller::begin(const Instruction& instruction, uint64_t ticket, double sent) {
   const uint64_t key = key_id(instruction.space, instruction.key);
-  const auto size =
-      static_cast<uint16_t>(std::clamp<size_t>(instruction.bytes, sizeof(Stamp), limits::kValue));
+  const size_t most = plan_.account.empty() ? limits::kValue : limits::kCallBody;
+  const auto size = static_cast<uint32_t>(std::clamp<size_t>(instruction.bytes, sizeof(Stamp), most));
   std::list<Open>& queue = by_key_[key];
   queue.push_back(
       {.ticket = ticket, .key = key, .value_size = size, .sent = sent, .receipt = {instruction.id}});
@@ -75,32 +76,48 @@ void Teller::issue(Open& open) {
     receipt.fresh = numbers_.draw();
     if (flush_) devices_.flush();
   }
-  const bool probe = space_of(open.key) == KeySpace::probe;
-  const Stamp held = probe ? Stamp{} : belief(open.key).stamp;
-  const std::string expected = value_of(held);
-  open.stamp = plan_.toggle && !probe ? stamp_of(expected == "a" ? "b" : "a")
-                                      : Stamp{receipt.fresh, receipt.instruction,
-                                              static_cast<uint16_t>(receipt.swaps.size()), open.value_size};
-  const std::string key = name_of(open.key);
-  const std::string value = value_of(open.stamp);
-  open.digest = request_digest(key, value);
-  const uint64_t number =
-      devices_.swap(key, held.size > 0 ? std::optional<std::string_view>(expected) : std::nullopt, value);
+  const uint64_t number = plan_.account.empty() ? swap(open) : pay(open);
   if (number != ++swaps_) ledger_.note_damage("swap " + std::to_string(swaps_) + " got another number");
   in_flight_.push_back(&open);
 }
 
+uint64_t Teller::pay(Open& open) {
+  const Stamp stamp{open.receipt.fresh, open.receipt.instruction,
+                    static_cast<uint16_t>(open.receipt.swaps.size())};
+  std::string body(open.value_size, 0);
+  fill_random(body.data(), body.size(), stamp.fresh);
+  std::memcpy(body.data(), &stamp, sizeof stamp);
+  open.digest = hash64(body);
+  return devices_.pay(plan_.account, plan_.own_prefix + std::to_string(swaps_ + 1), body);
+}
+
+uint64_t Teller::swap(Open& open) {
+  const Receipt& receipt = open.receipt;
+  const bool probe = space_of(open.key) == KeySpace::probe;
+  const Stamp held = probe ? Stamp{} : belief(open.key).stamp;
+  const std::string expected = value_of(held);
+  open.stamp = plan_.toggle && !probe
+                   ? stamp_of(expected == "a" ? "b" : "a")
+                   : Stamp{receipt.fresh, receipt.instruction, static_cast<uint16_t>(receipt.swaps.size()),
+                           static_cast<uint16_t>(open.value_size)};
+  const std::string key = name_of(open.key);
+  const std::string value = value_of(open.stamp);
+  open.digest = request_digest(key, value);
+  return devices_.swap(key, held.size > 0 ? std::optional<std::string_view>(expected) : std::nullopt, value);
+}
+
 std::optional<Teller::Finished> Teller::take(const SwapOutcome& outcome, double now) {
-  if (in_flight_.empty() || outcome.number != swaps_ - in_flight_.size() + 1) {
+  const uint64_t place = outcome.number - (swaps_ - in_flight_.size() + 1);
+  if (place >= in_flight_.size() || in_flight_[place] == nullptr || (place > 0 && !plan_.is_service)) {
     ledger_.note_damage("the outcome of swap " + std::to_string(outcome.number) + " came out of turn");
     return std::nullopt;
   }
-  Open& open = *in_flight_.front();
-  in_flight_.pop_front();
+  Open& open = *std::exchange(in_flight_[place], nullptr);
+  while (!in_flight_.empty() && in_flight_.front() == nullptr) in_flight_.pop_front();
   open.receipt.swaps.push_back({static_cast<uint32_t>(outcome.number), static_cast<float>(now - open.sent),
                                 outcome_digest(open.digest, outcome.swapped, outcome.found)});
   const bool probe = space_of(open.key) == KeySpace::probe;
-  if (!probe)
+  if (!probe && plan_.account.empty())
     belief(open.key) = {open.key, outcome.swapped ? open.stamp : stamp_of(outcome.found.value_or(""))};
 
   std::optional<Finished> finished;

@@ -1,4 +1,4 @@
-// Turns instructions into swaps, with one swap in flight for each key.
+// Turns instructions into swaps or calls, with one swap in flight for each key.
 #pragma once
 
 #include <deque>
@@ -37,7 +37,7 @@ class Teller {
   struct Open {
     uint64_t ticket = 0;
     uint64_t key = 0;  // Its space and number; never 0.
-    uint16_t value_size = 0;
+    uint32_t value_size = 0;
     double sent = 0;
     Receipt receipt;
     Stamp stamp;  // Of the swap in flight.
@@ -53,6 +53,8 @@ class Teller {
   Belief& belief(uint64_t key);
   std::string name_of(uint64_t key) const;
   void issue(Open& open);
+  uint64_t swap(Open& open);
+  uint64_t pay(Open& open);
   void issue_ready();
 
   Devices& devices_;
@@ -63,7 +65,7 @@ class Teller {
   std::span<Belief> beliefs_;
   std::unordered_map<uint64_t, std::list<Open>> by_key_;  // The first of each list has the key.
   std::deque<Open*> ready_;
-  std::deque<Open*> in_flight_;
+  std::deque<Open*> in_flight_;  // By number, up to `swaps_`. Null for one that ended before its turn.
   uint64_t swaps_ = 0;
 };
 
