@@ -55,6 +55,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} lacks the table [backup] that other hosts have, so its VMs are not backed up."
+      - alert: KeelTunDeviceFailing
+        expr: keel_tun_device_failing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} drops the packets of VMs that have addresses. See `keel doctor` there."
       - alert: KeelKeysFull
         expr: keel_vms_keys_full > 0
         labels: {severity: page}

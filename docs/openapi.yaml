@@ -238,6 +238,9 @@ paths:
         - $ref: "#/components/parameters/start_within_ms"
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
         - {name: prefer_site, in: query, schema: {$ref: "#/components/schemas/Name"}}
+        - $ref: "#/components/parameters/listen"
+        - $ref: "#/components/parameters/connect"
+        - $ref: "#/components/parameters/address"
         - {name: request, in: query, description: Tells a repeat from a second create, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: &created
@@ -512,6 +515,8 @@ paths:
         - {name: key_room_mib, in: query, schema: {type: integer, minimum: 8, maximum: 16384}}
         - {name: generation, in: query, required: true, description: The export's, schema: {type: integer, minimum: 0}}
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
+        - $ref: "#/components/parameters/listen"
+        - $ref: "#/components/parameters/connect"
         - {name: request, in: query, description: Tells a repeat from a second import, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Recorded"}
@@ -725,6 +730,88 @@ paths:
         "200": {$ref: "#/components/responses/Recorded"}
         "400": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/network:
+    parameters: *vm
+    post:
+      operationId: setRules
+      summary: Set what a VM may reach, and who may reach it
+      description: What is left out stays as it is. Connections that no rule allows any more are reset.
+      parameters:
+        - $ref: "#/components/parameters/listen"
+        - $ref: "#/components/parameters/connect"
+        - $ref: "#/components/parameters/address"
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/connections:
+    parameters: *vm
+    get:
+      operationId: listConnections
+      summary: List its TCP connections
+      responses:
+        "200":
+          description: One stays for up to four minutes after its end
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  vm: {$ref: "#/components/schemas/Name"}
+                  connections:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        peer: {type: string, description: An address and a port}
+                        port: {type: integer, description: The guest's}
+                        dialled: {type: boolean, description: By the guest}
+                        name: {type: [string, "null"], description: By which it was dialled}
+                        tunnel: {type: [string, "null"], description: The holder of the one by which it goes}
+                        age_s: {type: [number, "null"], description: Null if it is older than this primary}
+                        unacknowledged: {type: [integer, "null"], description: Bytes that the guest has sent}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/tunnel:
+    parameters: *vm
+    get:
+      operationId: openTunnel
+      summary: Turn this HTTP/1.1 connection into a tunnel, for `keel connect`
+      parameters: [{name: Upgrade, in: header, required: true, schema: {const: keel-tunnel}}]
+      responses:
+        "101": {description: The tunnel's frames follow}
+        "400": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/network:
+    get:
+      operationId: showNetwork
+      summary: List the prefix, and each VM's address and rules
+      responses: &network
+        "200":
+          description: VMs that have neither are left out
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  prefix: {type: [string, "null"]}
+                  gives_auto: {type: boolean, description: "False without a prefix, and after a rebuild until `auto_from`"}
+                  vms:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {$ref: "#/components/schemas/Name"}
+                        id: {type: string}
+                        address: {type: [string, "null"]}
+                        listen: &rules {type: array, items: {type: string}}
+                        connect: *rules
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setPrefix
+      summary: Set the prefix of VMs' addresses
+      parameters:
+        - {name: prefix, in: query, required: true, description: Of 16 to 30 bits, schema: {type: string}}
+        - {name: auto_from, in: query, description: "`auto` gives no address below this", schema: {type: string}}
+      responses: *network
   /v1/vms/{vm}/expose:
     parameters: *vm
     post:
@@ -1305,6 +1392,9 @@ components:
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
     start_within_ms: {name: start_within_ms, in: query, description: A restart fails unless a program with a port listens by then, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
     up_after_ms: {name: up_after_ms, in: query, description: A program without a port counts as up after this long. 0 skips the rehearsal, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
+    listen: {name: listen, in: query, description: "Rules, as `--listen` takes them", content: {application/json: {schema: *rules}}}
+    connect: {name: connect, in: query, description: "Rules, as `--connect` takes them", content: {application/json: {schema: *rules}}}
+    address: {name: address, in: query, description: "`auto`, or an address of the prefix. A VM keeps it for life", schema: {type: string}}
   requestBodies:
     Bytes: {content: {application/octet-stream: {}}}
   responses:
@@ -1425,6 +1515,9 @@ components:
         stream_checked: {type: boolean, description: Each bank has agreed with the VM since the last takeover}
         labels: {type: object, additionalProperties: {$ref: "#/components/schemas/Name"}}
         prefer_site: {type: [string, "null"]}
+        network:
+          type: [object, "null"]
+          properties: {address: {type: [string, "null"]}, listen: *rules, connect: *rules}
         usage:
           description: "Its recent load, or null while no primary answers"
           type: [object, "null"]

@@ -33,7 +33,8 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/keel DESTINATION include)
 install(FILES KeelConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/KeelConfigVersion.cmake DESTINATION share/cmake/Keel)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/keel.pc DESTINATION share/pkgconfig)
 
-install(FILES keel@.service DESTINATION lib/systemd/system)
+install(PROGRAMS keel-tun DESTINATION ${home}/bin)
+install(FILES keel@.service keel-tun@.service DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME keel)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/keel)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/keel PATTERN __pycache__ EXCLUDE)
@@ -51,7 +52,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_NAME keel)
 set(CPACK_DEBIAN_PRODUCT_DESCRIPTION
   "Keel keeps VMs running through host crashes and planned moves, losing nothing\nand repeating nothing.")
-set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "adduser, iproute2")
 # A host needs none of these: they are for the lease store and the Python client.
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_RECOMMENDS "etcd-server, etcd-client, python3")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_SUGGESTS keel-lab)

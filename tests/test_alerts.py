@@ -265,6 +265,11 @@ def a_guest_takes_no_requests(c):
     return flood
 
 
+@fault("KeelTunDeviceFailing")
+def the_tun_device_was_never_made(c):
+    c.add_settings('\n[network]\ntun_device = "keel0"\n')
+
+
 @fault("KeelCertificateExpiring")
 def the_authority_is_about_to_expire(c):
     shorten(c, c.directory / "servers/h1/ca.pem")

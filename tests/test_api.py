@@ -121,7 +121,7 @@ def test_a_client_may_use_its_inbox_and_the_health_checks_and_nothing_else(telle
         for method, pattern in documented_routes():
             target = pattern.format(vm="teller", client="e", number=1, host="h1", file="f", site="s1")
             status = api.once(method, target).status
-            assert status in (200, 403), pattern
+            assert status in ((400,) if pattern.endswith("/tunnel") else (200, 403)), pattern  # No upgrade.
             allowed |= {pattern} if status == 200 else set()
         assert api.once("PUT", "/v1/vms/teller2/inbox/e/1").status == 403
     assert allowed == {"/v1/vms/{vm}/inbox/{client}/{number}", "/v1/vms/{vm}/id", "/healthz", "/readyz"}
@@ -153,6 +153,7 @@ OWN_CALLS = {
     "assignClient": ("/v1/vms/teller/inbox/a?owner=client:branch", b""),
     "setConcurrency": ("/v1/vms/teller/concurrency?concurrency=4", b""),
     "replaceRollouts": ("/v1/rollouts?as_of=0", b'{"last_revision": 0, "rollouts": []}'),
+    "setPrefix": ("/v1/network?prefix=10.40.0.0/20", b""),
     "markVm": ("/v1/vms/teller/rollout?revision=1", b""),
     "exposeVm": ("/v1/vms/teller/expose?hostname=teller.example", b"{}"),
     "unexposeVm": ("/v1/vms/teller/unexpose?hostname=teller.example", b""),

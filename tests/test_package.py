@@ -70,7 +70,8 @@ def shell(packages, tmp_path_factory):
 def test_the_product_has_nothing_of_the_lab(product):
     home = product / "lib/keel"
     assert {str(file.relative_to(home)) for file in home.rglob("*") if file.is_file()} == {
-        "bin/keel", "bin/keeld", "bin/keel-bank", "bin/keel-runner", "guests/settle", "guests/ledger"}
+        "bin/keel", "bin/keeld", "bin/keel-bank", "bin/keel-runner", "bin/keel-tun", "guests/settle",
+        "guests/ledger"}
 
     def has_faults(program):
         return b"libkeel-slow-disk" in program.read_bytes()

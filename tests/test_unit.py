@@ -20,4 +20,4 @@ def test_reloading_needs_no_program_but_the_shell():
 
 def test_the_state_folder_is_writable_and_no_mount_of_the_servers_own():
     assert re.findall("^(?:ReadWritePaths|BindPaths|StateDirectory)=(.*)", UNIT, re.M) == [
-        "/var/lib", "-/etc/keel/%i/marks"]
+        "-/dev/net/tun", "/var/lib", "-/etc/keel/%i/marks"]

@@ -7,6 +7,7 @@
 #include "cluster/supervisor.h"
 #include "protocol/records/record.h"
 #include "setup/files.h"
+#include "tunnel/options.h"
 
 namespace keel::cli {
 namespace {
@@ -74,6 +75,14 @@ class DevCommands {
     up->add_option("--repair-after", options_->repair_after_s,
                    "Seconds until an absent host's replicas are rebuilt")
         ->capture_default_str();
+    up->add_option("--reverse", options_->reverses,
+                   "When a guest dials this, dial it from here, or ADDRESS in its place; repeat it for more")
+        ->type_name("NAME:PORT[=ADDRESS]")
+        ->allow_extra_args(false)
+        ->check([](const std::string& text) {
+          const Result<tunnel::Reverse> reverse = tunnel::parse_reverse(text);
+          return reverse ? "" : reverse.error().message;
+        });
     up->add_flag("--foreground", *foreground,
                  "Stay until the cluster goes down, and take it down on leaving");
   }

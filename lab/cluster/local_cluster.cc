@@ -173,9 +173,9 @@ Result<> LocalCluster::erase(const fs::path& directory) {
   if (!lock) return pass_on(lock);
   const TlsFiles pem = tls_files({});
   std::error_code error;
-  for (const fs::path& name :
-       std::vector<fs::path>{kServersFolder, kSnapshotsFolder, kTrashFolder, kClientsFolder, pem.ca,
-                             pem.certificate, pem.key, kProfileFile, kAuthorityFolder, kShapeFile}) {
+  for (const fs::path& name : std::vector<fs::path>{kServersFolder, kSnapshotsFolder, kTrashFolder,
+                                                    kClientsFolder, pem.ca, pem.certificate, pem.key,
+                                                    kProfileFile, kAuthorityFolder, kTunnelLog, kShapeFile}) {
     fs::remove_all(directory / name, error);
     if (error) return fail(Errc::io, "cannot delete {}: {}", (directory / name).string(), error.message());
   }

@@ -32,6 +32,8 @@ struct LocalOptions {
   bool no_stand_ins = false;
   bool backups = false;  // Of every VM, to `backups` in the directory, for the key in `backup.key` there.
   std::optional<uint64_t> poll_us;
+  std::vector<std::string>
+      reverses;  // For a supervisor to run, as `keel connect --all --reverse` takes them.
   std::vector<std::string> bank_arguments;  // Added to keel-bank's command line.
   std::filesystem::path programs;           // Where keeld and keel-bank are; by default, beside this program.
 };

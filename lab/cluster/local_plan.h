@@ -16,6 +16,7 @@
 namespace keel::cluster {
 
 inline constexpr char kShapeFile[] = "local.toml";
+inline constexpr char kTunnelLog[] = "tunnels.log";
 
 struct LocalPlan {
   std::filesystem::path directory;  // Absolute.

@@ -9,6 +9,8 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
+#include "cluster/local_plan.h"
+#include "cluster/process.h"
 #include "setup/files.h"
 
 namespace keel::cluster {
@@ -60,6 +62,15 @@ Unix::socket serve(LocalCluster& cluster, Unix::acceptor& acceptor) {
   }
 }
 
+// Null if there is nothing to serve.
+Result<std::unique_ptr<Process>> start_tunnels(const LocalOptions& options, const std::string& profile) {
+  if (options.reverses.empty()) return nullptr;
+  const fs::path programs = options.programs.empty() ? own_directory() : options.programs;
+  Command command{{programs / "keel", "--profile", profile, "connect", "--all"}};
+  for (const std::string& reverse : options.reverses) command.arguments.push_back("--reverse=" + reverse);
+  return Process::start(command, options.directory / kTunnelLog);
+}
+
 // Whoever reads the caller's output must see it end with the caller.
 void detach(const Unix::socket::native_handle_type keep) {
   setsid();
@@ -80,10 +91,14 @@ Result<> supervise(const LocalOptions& options, const std::function<void(const J
   boost::asio::io_context io;
   Unix::acceptor acceptor(io, path.str());
   fs::permissions(path.str(), fs::perms::owner_read | fs::perms::owner_write);
-  started(*handle_request(**cluster, {{"do", "status"}}));
+  const Json status = *handle_request(**cluster, {{"do", "status"}});
+  auto tunnels = start_tunnels(options, status.at("profile"));
+  if (!tunnels) return pass_on(tunnels);
+  started(status);
 
   Unix::socket caller = serve(**cluster, acceptor);
   fs::remove(path.str());
+  tunnels->reset();
   cluster->reset();
   send(caller, Json::object());
   return {};

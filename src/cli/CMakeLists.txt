@@ -34,9 +34,11 @@ keel_program(keel
     backup/times.cc
     backup/upkeep.cc
     beyond_cut.cc
+    connect.cc
     core_file.cc
     deleting.cc
     doctor.cc
+    doctor_network.cc
     events.cc
     every_host.cc
     export_folder.cc
@@ -53,6 +55,7 @@ keel_program(keel
     local_vm.cc
     loss.cc
     main.cc
+    network.cc
     recover.cc
     replica.cc
     revoke.cc
@@ -86,7 +89,8 @@ keel_program(keel
     keel_exposure
     keel_host_common
     keel_setup
-    keel_storage)
+    keel_storage
+    keel_tunnel)
 
 keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc
   audit_lines.cc audit_lines_test.cc terminal.cc text.cc text_test.cc DEPS keel_protocol)

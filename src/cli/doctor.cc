@@ -7,13 +7,14 @@
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
-#include <boost/describe.hpp>
 #include <cstring>
 
 #include "backup/object_store.h"
 #include "cli/cli.h"
+#include "cli/doctor_finding.h"
 #include "cli/text.h"
 #include "config/host_config.h"
+#include "control/addresses.h"
 #include "control/site_risks.h"
 #include "etcd/etcd_lease_store.h"
 #include "host/configured_outlet.h"
@@ -29,14 +30,6 @@ namespace keel::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-BOOST_DEFINE_ENUM_CLASS(Verdict, ok, warning, failed)
-
-struct Finding {
-  Verdict verdict = Verdict::ok;
-  std::string found;
-  std::string fix;
-};
 
 Finding judge(bool good, Verdict otherwise, std::string found, std::string fix) {
   return {good ? Verdict::ok : otherwise, std::move(found), good ? "" : std::move(fix)};
@@ -192,6 +185,14 @@ Finding check_sites(const HostConfig& config, const Tls& tls, const std::vector<
           "Have hosts and lease store members running in three sites, as sites.md shows"};
 }
 
+// Empty if the cluster has none, or the lease store does not say.
+std::string read_prefix(const HostConfig& config, const Tls& tls, const std::vector<EtcdMember>& members) {
+  if (std::ranges::none_of(members, &EtcdMember::leader)) return "";
+  const auto entries = ask_etcd_list(tls, {config.lease_store, config.peer_address.host}, kAddressPlanKey);
+  const auto plan = network::AddressPlan::decode(entries && !entries->empty() ? entries->front().value : "");
+  return plan && plan->prefix() ? network::to_text(*plan->prefix()) : "";
+}
+
 Finding check_elections(const HostConfig& config, const Tls& tls) {
   for (const Address& member : config.lease_store) {
     const Result<Duration> bound = ask_etcd_election_bound(tls, member);
@@ -275,6 +276,9 @@ Result<> doctor(Cli& cli, const std::string& file) {
     findings.emplace_back("lease store", check_lease_store(members));
     findings.emplace_back("elections", check_elections(*config, *tls));
     findings.emplace_back("sites", check_sites(*config, *tls, members));
+    if (const std::string prefix = read_prefix(*config, *tls, members);
+        !prefix.empty() || !config->tun_device.empty())
+      findings.emplace_back("TUN device", check_tun_device(config->tun_device, prefix));
     for (const auto& [name, outlet] : config->outlets)
       findings.emplace_back(name == kDefaultOutlet ? "outlet" : "outlet " + name,
                             check_outlet(*config, name, *tls));

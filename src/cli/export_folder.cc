@@ -39,6 +39,11 @@ Result<Manifest> parse_manifest(const Json& in) {
     for (size_t i = 0; i < kSpaces.size(); ++i) manifest.digests[i] = in.at("digests").at(kSpaceNames[i]);
     manifest.needs_seventh_level = in.at("format") == kFormatOfSeventhLevel;
     manifest.key_room_mib = in.value("key_room_mib", uint64_t{0});
+    if (in.contains("network")) {
+      Result<network::Rules> rules = network::decode_rules(to_text(in.at("network")));
+      if (!rules) return fail(Errc::invalid, "{}", rules.error().message);
+      manifest.network = std::move(*rules);
+    }
     if (manifest.json().at("checksum") != in.at("checksum"))
       return fail(Errc::invalid, "it fails its checksum");
     return manifest;
@@ -65,6 +70,7 @@ Json Manifest::json() const {
            {"memory_mib", memory_mib},
            {"disk_mib", disk_mib}};
   if (key_room_mib != 0) out["key_room_mib"] = key_room_mib;
+  if (network != network::Rules{}) out["network"] = Json::parse(network::encode_rules(network));
   for (size_t i = 0; i < kSpaces.size(); ++i) out["digests"][kSpaceNames[i]] = digests[i];
   const std::string checksum = to_hex(hash64(to_text(out)));
   out["checksum"] = checksum;

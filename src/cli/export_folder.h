@@ -6,6 +6,7 @@
 #include "base/changes.h"
 #include "client/json.h"
 #include "os/descriptor.h"
+#include "protocol/network/rules.h"
 #include "protocol/state/journal.h"
 
 namespace keel::cli {
@@ -21,6 +22,7 @@ struct Manifest {
   std::array<std::string, kSpaces.size()> digests;  // As `keel replica show` gives them.
   bool needs_seventh_level = false;                 // It then has a format that the command of 0.4.0 refuses.
   uint64_t key_room_mib = 0;
+  network::Rules network;
 
   ImageSizes sizes() const;
   Json json() const;  // With a checksum of the rest.

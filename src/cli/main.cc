@@ -1,4 +1,5 @@
 #include "cli/backup/commands.h"
+#include "cli/network.h"
 #include "cli/program.h"
 #include "cli/site.h"
 #include "cli/vm_cp.h"
@@ -23,6 +24,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_inbox_commands(cli, vm);
   add_vm_swaps_command(cli, vm);
   add_vm_calls_command(cli, vm);
+  add_vm_connections_command(cli, vm);
   add_vm_move_command(cli, vm);
   add_vm_label_command(cli, vm);
   add_vm_set_command(cli, vm);
@@ -31,6 +33,8 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_import_command(cli, vm);
   add_vm_accept_command(cli, vm);
   add_recovery_commands(cli, vm);
+  add_connect_command(cli);
+  add_network_commands(cli);
   add_backup_commands(cli);
   add_host_commands(cli);
   add_site_commands(cli);

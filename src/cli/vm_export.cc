@@ -6,6 +6,7 @@
 
 #include "cli/core_file.h"
 #include "cli/export_folder.h"
+#include "cli/network.h"
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/releases/guest_sizes.h"
@@ -134,12 +135,15 @@ HostId source_of(ApiClient& api, const Json& vm) {
 
 Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm) {
   const HostId host = options.host.empty() ? source_of(api, vm) : HostId{options.host};
+  const Result<network::Rules> rules = rules_in(vm.value("network", Json()));
+  if (!rules) return pass_on(rules);
   Manifest manifest{.name = vm.at("name"),
                     .id = vm.at("id"),
                     .host = host.value,
                     .memory_mib = vm.at("memory_mib"),
                     .disk_mib = vm.at("disk_mib"),
-                    .key_room_mib = vm.value("key_room_mib", uint64_t{0})};
+                    .key_room_mib = vm.value("key_room_mib", uint64_t{0}),
+                    .network = *rules};
   ExportFolder folder(options.folder);
   PatchStream patches(folder, manifest.sizes());
   Result<> written = await_commits(api, vm, host).and_then([&] { return folder.create(manifest.sizes()); });

@@ -2,6 +2,7 @@
 #include "cli/vm_import.h"
 
 #include "base/hash.h"
+#include "cli/network.h"
 #include "cli/text.h"
 #include "cli/vm_accept.h"
 #include "host/api/import_json.h"
@@ -167,6 +168,10 @@ Result<> import_vm(const Cli& cli, ApiClient& api, Options options) {
   if (!vm) return pass_on(vm);
   std::string text = fmt::format("{} is imported from checkpoint {} of {}, with the new stream {}.\n",
                                  options.vm, from.checkpoint, from.name, word(vm->at("id")));
+  if (from.network.address != 0)
+    text += fmt::format(
+        "It has no address. Once {} is deleted, `keel vm set {} --address {}` gives it that one's.\n",
+        from.name, options.vm, network::to_text(from.network.address));
   if (!cli.json()) {
     const Result<Json> report = review_copy(api, options.vm);
     text += report ? describe_review(*report) : report.error().message + "\n";
@@ -182,6 +187,7 @@ Result<Json> create_for_import(ApiClient& api, const ImportRequest& request, con
       fmt::format("{}/import?memory_mib={}&disk_mib={}&generation={}&request={}", vm_target(request.vm),
                   manifest.memory_mib, manifest.disk_mib, manifest.generation, to_hex(request.id));
   if (manifest.key_room_mib != 0) target += fmt::format("&key_room_mib={}", manifest.key_room_mib);
+  if (!request.drill) target += spec_of(manifest.network).parameters();
   if (!request.hosts.empty()) target += "&hosts=" + url_escape(fmt::to_string(fmt::join(request.hosts, ",")));
   return api.call({.method = "PUT", .target = target, .timeout = 60s}).and_then(body_json);
 }

@@ -7,6 +7,7 @@
 #include "cli/deleting.h"
 #include "cli/health.h"
 #include "cli/image/image.h"
+#include "cli/network.h"
 #include "cli/root_sender.h"
 #include "cli/run.h"
 #include "cli/text.h"
@@ -196,6 +197,7 @@ Result<> create(const Cli& cli, ApiClient& api, const CLI::App& command, Options
   if (!labels) return pass_on(labels);
   options.spec.labels = *labels;
   return read_first_program(command, options).and_then([&] { return options.expose.finish(); }).and_then([&] {
+    declare_listener(options.spec);
     return settle(cli, api, create_and_expose(api, options.spec, options.expose), options, "running", true);
   });
 }
@@ -447,6 +449,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       .add_option("--prefer-site", spec.prefer_site, "Keep its primary in this site while that is possible")
       ->type_name("SITE");
   add_concurrency_option(creating, spec.concurrency);
+  add_network_options(creating, spec.network);
   add_hosts_option(creating, spec.hosts);
   add_repeatable_option(creating, "--label", "KEY=VALUE", "A label, for selectors; repeat it for more");
   creating

@@ -1,5 +1,5 @@
 // keel vm set
-#include "cli/cli.h"
+#include "cli/network.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 
@@ -11,14 +11,16 @@ struct Options {
   uint32_t concurrency = 0;
   Declarations declarations;
   std::optional<std::string> prefer_site;
+  NetworkSpec network;
 };
 
 Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_concurrency) {
   const auto& [kind, run, reconciles, grace, safe_to_end] = options.declarations;
   const bool declares = kind || run || reconciles || safe_to_end;
-  if (!declares && !sets_concurrency && !options.prefer_site)
+  if (!declares && !sets_concurrency && !options.prefer_site && options.network.empty())
     return fail(Errc::invalid,
-                "give --concurrency, --prefer-site, --safe-to-end, --kind, --run or --reconciles");
+                "give --concurrency, --prefer-site, --listen, --connect, --address, --safe-to-end, --kind, "
+                "--run or --reconciles");
   Result<Json> answer;
   std::string text;  // What has been done.
   if (declares) {
@@ -39,6 +41,10 @@ Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_c
                   ? fmt::format("{} prefers no site\n", options.vm)
                   : fmt::format("{} prefers {}, and runs there once the cluster has been calm for a minute\n",
                                 options.vm, *site);
+  }
+  if (answer && !options.network.empty()) {
+    answer = api.set_network(options.vm, options.network);
+    if (answer) text += fmt::format("{} has {}\n", options.vm, rules_text(answer->at("network")));
   }
   // The exit codes of a refusal say that nothing was done.
   if (!answer && !text.empty()) {
@@ -91,7 +97,7 @@ void add_declaration_options(CLI::App& command, Declarations& declarations) {
 void add_vm_set_command(Cli& cli, CLI::App& vm) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
-      *cli.api_command(vm, "set", "Change a VM's concurrency, site or declarations, with no restart",
+      *cli.api_command(vm, "set", "Change a VM's concurrency, site, network or declarations, with no restart",
                        [&cli, &vm, options](ApiClient& api) {
                          return set(cli, api, *options, vm.get_subcommand("set")->count("--concurrency") > 0);
                        });
@@ -102,6 +108,7 @@ void add_vm_set_command(Cli& cli, CLI::App& vm) {
           "--prefer-site", [options](const std::string& site) { options->prefer_site = site; },
           "Keep its primary in this site while that is possible, or with '' in any")
       ->type_name("SITE");
+  add_network_options(command, options->network);
   add_declaration_options(command, options->declarations);
 }
 

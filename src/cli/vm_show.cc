@@ -3,7 +3,7 @@
 
 #include "cli/apply/vm_json.h"
 #include "cli/beyond_cut.h"
-#include "cli/cli.h"
+#include "cli/network.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "protocol/program/image_variables.h"
@@ -176,6 +176,8 @@ std::string vm_text(const Json& vm) {
     rows.push_back({"backup", backup_text(backup)});
   if (const Json site = vm.value("prefer_site", Json()); !site.is_null())
     rows.push_back({"prefers site", word(site)});
+  if (const Json network = vm.value("network", Json()); !network.is_null())
+    rows.push_back({"network", rules_text(network)});
   if (const Json places = vm.value("places", Json()); !places.is_null())
     rows.push_back({"concurrency", word(places) + (vm.at("concurrency").is_null() ? " (the default)" : "")});
   if (vm.value("open_calls", 0) + vm.value("calls_in_doubt", 0) > 0)

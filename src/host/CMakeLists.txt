@@ -17,7 +17,7 @@ keel_library(keel_host
     api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc
     api/chosen_places.cc api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
-    api/deleting.cc
+    api/deleting.cc api/network_change.cc api/network_routes.cc
     api/call_routes.cc api/import_routes.cc api/recovery_routes.cc
     api/console_routes.cc api/question.cc console/folder.cc console/lines.cc console/scribe.cc vm_metrics.cc
     api/on_holder.cc api/program_json.cc api/restart_routes.cc api/rollout_routes.cc

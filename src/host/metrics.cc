@@ -66,6 +66,19 @@ void add_costs(Registry& out, const Readings& readings) {
       readings.network.connections);
 }
 
+void add_edge(Registry& out, const PacketEdge::Status& edge) {
+  auto& bytes =
+      counters(out, "keel_packet_bytes_total", "Guests' packets that have entered or left at this host.");
+  put(bytes, {{"direction", "in"}}, edge.inbound_bytes);
+  put(bytes, {{"direction", "out"}}, edge.outbound_bytes);
+  put(counters(out, "keel_packet_unwritten_bytes_total",
+               "Guests' packets that no TUN device has taken here."),
+      {}, edge.unwritten_bytes);
+  put(gauges(out, "keel_tunnels", "Tunnels that end at this host."), {}, edge.tunnels);
+  put(gauges(out, "keel_tun_device_failing", "1 if this host cannot use its TUN device."), {},
+      edge.tun_trouble.empty() ? 0 : 1);
+}
+
 // A drill, and a job that has done its work, need no operator in whatever state they are.
 std::string_view state_label(const VmStatus& vm) {
   if (vm.drill) return "drill";
@@ -243,6 +256,7 @@ void Metrics::console_skipped(uint64_t bytes) {
 std::string Metrics::render(const Readings& readings) const {
   Registry now;
   add_costs(now, readings);
+  add_edge(now, readings.edge);
   add_condition(now, readings);
   add_backups(now, readings);
   add_certificates(now, readings);

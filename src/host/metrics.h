@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "etcd/etcd_lease_store.h"
+#include "host/packet_edge.h"
 #include "net/peer_network.h"
 #include "protocol/event.h"
 #include "protocol/ports/wait_stages.h"
@@ -24,6 +25,7 @@ struct Readings {
   size_t vms_with_hosts_down = 0;
   std::optional<uint64_t> backup_bytes;  // Nothing if the host makes no backups.
   PeerCounters network;
+  PacketEdge::Status edge;
   LeaseRequests leases;
   Pulse::Summary pulse;
   storage::StoreStats store;

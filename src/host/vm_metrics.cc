@@ -90,6 +90,8 @@ void add_condition(Families& out, const std::vector<VmReading>& vms) {
     out.series(vm, {{"state", std::string(to_string(vm.status.state))}}).gauge.value = 1;
   out.gauge("keel_vm_protected", "1 if it has three current replicas.",
             [](const VmReading& vm) { return vm.status.fully_protected; });
+  out.gauge("keel_vm_connections", "Its open TCP connections.",
+            [](const VmReading& vm) { return vm.status.open_connections; });
   out.counter("keel_vm_restarts_total", "Programs that took the place of another.", &VmCounts::restarts);
 }
 

@@ -62,6 +62,9 @@ Result<> get_consent(const Cli& cli, const Plan& plan) {
   const size_t restarts = plan.those([](const Step& step) { return !step.replaces.empty(); }).size();
   const size_t deletions = plan.those(&Step::deletes).size();
   const auto hidden = plan.those([](const Step& step) { return !step.unexposes.empty(); });
+  const auto rewired = plan.those([](const Step& step) { return step.may_lose_connections; });
+  if (restarts + deletions == 0 && !rewired.empty())
+    return get_consent(cli, fmt::format("may reset connections of {}", rewired[0]->name));
   if (restarts + deletions == 0)
     return hidden.empty()
                ? Result<>()
@@ -90,6 +93,13 @@ Result<> set_sites(Crew& crew, const Plan& plan) {
   return crew.run("setting sites", steps.size(), [&](ApiClient& api, size_t index) {
     const Step& step = *steps[index];
     return api.prefer_site(step.name, step.declared->spec.prefer_site).map([](const Json&) {});
+  });
+}
+
+Result<> set_networks(Crew& crew, const Plan& plan) {
+  const auto steps = plan.those([](const Step& step) { return !step.network.empty(); });
+  return crew.run("setting networks", steps.size(), [&](ApiClient& api, size_t index) {
+    return api.set_network(steps[index]->name, steps[index]->network).map([](const Json&) {});
   });
 }
 
@@ -313,6 +323,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
       relabel(crew, plan)
           .and_then([&] { return set_concurrency(crew, plan); })
           .and_then([&] { return set_sites(crew, plan); })
+          .and_then([&] { return set_networks(crew, plan); })
           .and_then([&] { return grow_and_declare(crew, plan); })
           .and_then([&] {
             if (!record) return create_and_check();

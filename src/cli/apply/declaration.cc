@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/image/image.h"
+#include "cli/network.h"
 #include "cli/vm_inputs.h"
 #include "client/sha256.h"
 #include "config/files.h"
@@ -135,6 +136,21 @@ WantedHostnames read_hostnames(const TomlTable& in, const Declaration& declared)
   return wanted;
 }
 
+// In the form in which a host shows them, so that the plan can compare the two.
+NetworkSpec read_network(const TomlTable& in) {
+  const auto listen = in.get<std::vector<std::string>>("listen", {});
+  const Result<network::Rules> rules =
+      network::parse_rules(listen, in.get<std::vector<std::string>>("connect", {}));
+  if (!rules)
+    in.reject(network::parse_rules(listen, {}) ? "connect" : "listen", "is wrong: " + rules.error().message);
+  NetworkSpec spec = spec_of(rules.value_or(network::Rules{}));
+  spec.address = in.find<std::string>("address");
+  if (spec.address.value_or("auto") == "auto") return spec;
+  if (!network::parse_ipv4(*spec.address)) in.reject("address", R"(must be "auto" or an IPv4 address)");
+  if (in.has("count")) in.reject("address", R"(must be "auto" with count)");
+  return spec;
+}
+
 // As a host would, so that a mistake stops the command before it has changed anything.
 Result<> check_settings(const VmSpec& spec) {
   return host::change_environment({}, host::settings_of(spec))
@@ -153,6 +169,7 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.disk_mib = read_size(in, "disk", spec.has_root ? kRootDiskMib : 0, 0, limits::kDisk);
   spec.concurrency = static_cast<uint32_t>(in.within<uint64_t>("concurrency", 1, limits::kOpenRequests, 0));
   if (in.has("prefer_site")) spec.prefer_site = in.name("prefer_site");
+  spec.network = read_network(in);
   spec.arguments = in.get<std::vector<std::string>>("args", {});
   spec.environment = read_texts(in.table("env"));
   spec.secrets = read_secrets(in.table("secrets"));
@@ -178,6 +195,7 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   } else {
     spec.has_root ? read_files(in, file, declared) : read_executable(in, declared);
   }
+  declare_listener(spec);
   declared.exposed = read_hostnames(in, declared);
   if (!declared.exposed.hostnames.empty()) spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
   if (spec.labels.contains(kRolloutLabel))

@@ -49,6 +49,32 @@ Json label_changes(const Json& from, const Json& to) {
   return changes;
 }
 
+Json network_of(const Json& vm) {
+  const Json network = vm.value("network", Json());
+  return network.is_null() ? Json{{"address", nullptr}, {"listen", Json::array()}, {"connect", Json::array()}}
+                           : network;
+}
+
+NetworkSpec network_changes(const Json& now, const NetworkSpec& wanted) {
+  const auto if_other = [&](const char* kind, const auto& rules) {
+    const auto all = rules.value_or(std::vector<std::string>{});
+    return now.at(kind) == Json(all) ? std::nullopt : std::optional(all);
+  };
+  return {if_other("listen", wanted.listen), if_other("connect", wanted.connect),
+          now.at("address").is_null() ? wanted.address : std::nullopt};
+}
+
+// A new address ends them all, and so does the loss of a rule for those that it allowed.
+bool ends_connections(const Json& now, const NetworkSpec& changes) {
+  const auto loses_one = [&](const char* kind, const auto& rules) {
+    const auto is_lost = [&](const Json& rule) { return std::ranges::count(*rules, word(rule)) == 0; };
+    return rules ? std::ranges::any_of(now.at(kind), is_lost) : false;
+  };
+  const bool has_rules = !now.at("listen").empty() || !now.at("connect").empty();
+  return (changes.address && has_rules) || loses_one("listen", changes.listen) ||
+         loses_one("connect", changes.connect);
+}
+
 std::string obstacle_to(const Json& now, const VmSpec& spec) {
   const Json& program = now.at("program");
   const std::string state = now.at("state");
@@ -57,6 +83,9 @@ std::string obstacle_to(const Json& now, const VmSpec& spec) {
                        word(now.at("memory_mib")), word(now.at("disk_mib")));
   }
   if (state == "halted") return "it is halted";
+  if (const Json address = network_of(now).at("address");
+      !address.is_null() && spec.network.address != "auto" && spec.network.address != word(address))
+    return fmt::format("it has the address {} for life", word(address));
   const bool has_root = !program.is_null() && program.value("name", "").starts_with('/');
   if (has_root != spec.has_root) return "a VM has a root for life, or never";
   return "";
@@ -149,6 +178,8 @@ Result<> compare(ApiClient& api, Step& step) {
       step.now.value("concurrency", Json()) != (spec.concurrency == 0 ? Json() : Json(spec.concurrency));
   step.sets_site =
       step.now.value("prefer_site", Json()) != (spec.prefer_site.empty() ? Json() : Json(spec.prefer_site));
+  step.network = network_changes(network_of(step.now), spec.network);
+  step.may_lose_connections = ends_connections(network_of(step.now), step.network);
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
   step.has_run = step.declares = false;
@@ -223,6 +254,12 @@ std::vector<std::string> Step::changes() const {
                   (spec.concurrency == 0 ? "the default" : std::to_string(spec.concurrency)));
   if (sets_site)
     all.push_back(spec.prefer_site.empty() ? "prefer no site" : "prefer site " + spec.prefer_site);
+  if (network.address) all.push_back("give it the address " + *network.address);
+  for (const auto& [kind, rules] : {std::pair{"listen", network.listen}, {"connect", network.connect}}) {
+    if (rules)
+      all.push_back(rules->empty() ? fmt::format("set {} to none", kind)
+                                   : fmt::format("set {} to {}", kind, fmt::join(*rules, " ")));
+  }
   if (declares) {
     const Declarations wanted = in_full(spec.declarations, now.at("program"));
     all.push_back(

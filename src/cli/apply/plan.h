@@ -17,6 +17,8 @@ struct Step {
   Json labels = Json::object();           // To set, or with null to remove.
   bool sets_concurrency = false;
   bool sets_site = false;
+  NetworkSpec network;  // What differs.
+  bool may_lose_connections = false;
   bool declares = false;        // Its declarations change, with no restart.
   Declarations declares_first;  // For the release that a restart is to end.
   bool grows = false;

@@ -304,7 +304,8 @@ Manifest manifest_of(const Backup& backup) {
           .checkpoint = backup.instant->position.number,
           .memory_mib = mib(sizes.memory_pages),
           .disk_mib = mib(sizes.disk_pages),
-          .key_room_mib = mib(sizes.key_pages)};
+          .key_room_mib = mib(sizes.key_pages),
+          .network = backup.description->network};
 }
 
 Json instant_json(const backup::ObjectName& instant) {

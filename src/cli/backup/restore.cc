@@ -132,8 +132,20 @@ class Restore {
     for (const auto& [hostname, settings] : original.hostnames)
       KEEL_TRY(expose(api_, request_.vm, {{hostname}, gateway::from_stored(settings)},
                       options_.accept_repeats, Exposing::for_real));
+    KEEL_TRY(take_address(original.network.address));
     // A fence cannot be undone, so it comes after all that can be refused.
     return review().and_then([this] { return start(); });
+  }
+
+  // The copy goes without it while its original has it, or in a cluster with another prefix.
+  Result<> take_address(network::Ipv4 address) {
+    if (address == 0) return {};
+    const Result<Json> given = api_.set_network(request_.vm, {.address = network::to_text(address)});
+    if (!given && given.error().code != Errc::conflict && given.error().code != Errc::invalid)
+      return pass_on(given);
+    line_.fields["address"] = given ? Json(network::to_text(address)) : Json();
+    if (!given) line_.text += fmt::format(", with no address ({})", printable(given.error().message));
+    return {};
   }
 
   Result<> review() {

@@ -64,6 +64,7 @@ void serve_metrics(const Services& services, const Exchange& exchange, bool leas
                     .unexplained_vms = services.control.unexplained_vms(),
                     .vms_with_hosts_down = services.control.vms_with_hosts_down(),
                     .network = services.peers.counters(),
+                    .edge = services.edge.status(),
                     .leases = services.leases.requests(),
                     .pulse = services.pulse.summary(steady_now()),
                     .store = services.store.stats(),

@@ -7,6 +7,7 @@
 #include "host/api/chosen_places.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
+#include "host/api/network_change.h"
 #include "host/api/program_json.h"
 #include "host/api/routes.h"
 #include "host/api/size_routes.h"
@@ -40,6 +41,10 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
   if (!generation) return pass_on(generation);
   if (*generation > kLastImported)
     return fail(Errc::too_large, "generation must be at most {}", kLastImported);
+  const Result<NetworkChange> network = NetworkChange::read(exchange);
+  if (!network) return pass_on(network);
+  Result<network::Rules> rules = network->applied_to({});
+  if (!rules) return pass_on(rules);
   const auto arguments = read_arguments(exchange);
   if (!arguments) return pass_on(arguments);
   Result<NewProgram> loaded =
@@ -55,6 +60,8 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
   if (source == Source::root) asked.push_back(url_escape(loaded->program.name));
   if (*concurrency != 0) asked.push_back(*concurrency);
   if (key_room != 0) asked.push_back({"key_room", key_room});
+  if (!rules->empty()) asked.push_back(network::encode_rules(*rules));
+  if (network->wants_address) asked.push_back({"address", network->address.value_or(0)});
   return NewVm{.name = exchange.names().vm,
                .sizes = *sizes,
                .image = std::move(loaded->image),
@@ -67,7 +74,10 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
                .prefer_site = exchange.parameter("prefer_site").value_or(""),
                .start_within = loaded->start_within,
                .executable = std::move(loaded->executable),
-               .concurrency = *concurrency};
+               .concurrency = *concurrency,
+               .network = std::move(*rules),
+               // Its program may dial at once, and so must not start before the VM has its address.
+               .stopped = network->wants_address};
 }
 
 // Settles the parameter `hosts`. Then it calls `here`, or passes the request on to the first of them.
@@ -110,18 +120,36 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void start() {
     unless_name_taken([this] {
-      may_be_passed_on_ = true;
-      on_primary(services_, exchange_, vm_.sizes, [this, self = shared_from_this()] { create_on_primary(); });
+      const auto place = exchange_.then([this, self = shared_from_this()] {
+        may_be_passed_on_ = true;
+        on_primary(services_, exchange_, vm_.sizes, [this, self] { create_on_primary(); });
+      });
+      // A copy keeps its original's rules, even those that need an address which it has yet to be given.
+      if (vm_.import_after && !vm_.network.empty()) return check_network_level(services_, place);
+      check_network(services_, network_, {}, vm_.program.environment, place);
     });
   }
 
  private:
+  // A repeat of the request goes on from here, if the first was broken off.
+  void finish(const VmRecord& record, int status) {
+    if (!network_.wants_address || record.goal.network.address != 0)
+      return exchange_.reply(record_json(record), status);
+    const auto reply = [exchange = exchange_, status](const Result<VmRecord>& started) {
+      if (started) return exchange.reply(record_json(*started), status);
+      exchange.refuse(fail(Errc::unknown, "{} was created, but stays stopped without its address: {}",
+                           exchange.names().vm, started.error().message));
+    };
+    change_network(services_, exchange_, {.wants_address = true, .address = network_.address}, record,
+                   /*starts=*/true, reply);
+  }
+
   void unless_name_taken(const std::function<void()>& next) {
     services_.node.read_record(
         vm_.name, [this, self = shared_from_this(), next](const Result<VmRecord>& record) {
           if (!record && record.error().code != Errc::not_found) return exchange_.refuse(record.error());
           if (!record) return was_deleted() ? refuse_repeat() : next();
-          if (record->fingerprint == vm_.fingerprint) return exchange_.reply(record_json(*record));
+          if (record->fingerprint == vm_.fingerprint) return finish(*record, 200);
           exchange_.refuse(fail(Errc::conflict, "there is already a VM named {}", vm_.name));
         });
   }
@@ -163,7 +191,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
     if (const Result<> wanted = exchange_.still_wanted(); !wanted) return exchange_.refuse(wanted.error());
     if (was_deleted()) return refuse_repeat();
     services_.node.create(vm_, [this, self = shared_from_this()](const Result<VmRecord>& record) {
-      if (record) return exchange_.reply(record_json(*record), 201);
+      if (record) return finish(*record, 201);
       // The name's tombstone or its delete mark has changed.
       if (record.error().code == Errc::busy && --tries_ > 0) return create_here();
       if (record.error().code != Errc::conflict) return exchange_.refuse(record.error());
@@ -175,6 +203,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   const Services& services_;
   Exchange exchange_;
   NewVm vm_;
+  const NetworkChange network_ = NetworkChange::read(exchange_).value();  // `read_new_vm` has checked it.
   int tries_ = 3;
   bool may_be_passed_on_ = false;
 };
@@ -226,10 +255,10 @@ void create(const Services& services, const Exchange& exchange) {
 
 void add_program_routes(Router& router, const Services& services) {
   const decltype(ApiRoute::parameters) parameters{
-      "memory_mib",  "disk_mib",        "key_room_mib", "args",    "argv",        "env",
-      "http",        "outlets",         "restart",      "program", "secrets",     "labels",
-      "up_after_ms", "start_within_ms", "own_grace_ms", "hosts",   "prefer_site", "request",
-      "health",      "concurrency",     "kind",         "run",     "reconciles",  "safe_to_end"};
+      "memory_mib",   "disk_mib",   "key_room_mib", "args",    "argv",    "env",         "http",
+      "outlets",      "restart",    "program",      "secrets", "labels",  "up_after_ms", "start_within_ms",
+      "own_grace_ms", "hosts",      "prefer_site",  "request", "health",  "concurrency", "kind",
+      "run",          "reconciles", "safe_to_end",  "listen",  "connect", "address"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),
@@ -243,7 +272,8 @@ void add_program_routes(Router& router, const Services& services) {
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}/import",
               .handler = on_core(services, create<Source::import>),
-              .parameters = {"memory_mib", "disk_mib", "key_room_mib", "generation", "hosts", "request"}});
+              .parameters = {"memory_mib", "disk_mib", "key_room_mib", "generation", "hosts", "request",
+                             "listen", "connect"}});
 }
 
 }  // namespace keel::host

@@ -26,6 +26,7 @@ void add_file_routes(Router& router, const Services& services);
 void add_size_routes(Router& router, const Services& services);
 void add_trace_routes(Router& router, const Services& services);
 void add_vm_routes(Router& router, const Services& services);
+void add_network_routes(Router& router, const Services& services);
 void add_import_routes(Router& router, const Services& services);
 void add_backup_routes(Router& router, const Services& services);
 void add_recovery_routes(Router& router, const Services& services);
@@ -50,6 +51,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_size_routes(router, services);
   add_trace_routes(router, services);
   add_vm_routes(router, services);
+  add_network_routes(router, services);
   add_import_routes(router, services);
   add_backup_routes(router, services);
   add_recovery_routes(router, services);

@@ -145,6 +145,7 @@ void add_record_fields(Json& out, const VmRecord& record) {
   out["key_room_mib"] = to_mib(record.sizes.key_pages);
   out["labels"] = record.goal.labels;
   out["prefer_site"] = text_or_null(record.goal.prefer_site);
+  out["network"] = record.goal.network == network::Rules{} ? Json() : rules_json(record.goal.network);
   out["goal"] = {{"hosts", names_json(record.goal.hosts)},
                  {"primary", name_or_null(record.goal.primary.value_or(HostId{}))},
                  {"run", record.goal.run}};
@@ -163,7 +164,8 @@ Json vm_json(const VmView& view, const Overview& overview) {
   out["protected"] = view.is_protected();
   out["reason"] = view.reason();
   out["awaited"] = names_json(view.awaited());
-  out["memory_mib"] = out["disk_mib"] = out["key_room_mib"] = out["prefer_site"] = out["goal"] = nullptr;
+  out["memory_mib"] = out["disk_mib"] = out["key_room_mib"] = out["prefer_site"] = out["network"] =
+      out["goal"] = nullptr;
   if (view.record != nullptr) add_record_fields(out, *view.record);
   out["labels"] = labels_of(view);
   for (Json& replica : out["replicas"]) {
@@ -433,6 +435,15 @@ Json status_json(const Overview& overview) {
           {"unexplained", unexplained_json(overview)},
           {"undeclared_payers", undeclared_payers_json(views)},
           {"problems", problems_json(views)}};
+}
+
+Json rules_json(const network::Rules& rules) {
+  Json out{{"address", rules.address == 0 ? Json() : Json(network::to_text(rules.address))},
+           {"listen", Json::array()},
+           {"connect", Json::array()}};
+  for (const network::ListenRule& rule : rules.listen) out["listen"].push_back(network::to_text(rule));
+  for (const network::ConnectRule& rule : rules.connect) out["connect"].push_back(network::to_text(rule));
+  return out;
 }
 
 Json record_json(const VmRecord& record) {

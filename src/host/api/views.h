@@ -44,6 +44,7 @@ Json hosts_json(const Overview& overview);
 Json status_json(const Overview& overview);
 
 // What the answer to a change says: the VM as its record alone gives it.
+Json rules_json(const network::Rules& rules);
 Json record_json(const VmRecord& record);
 Json host_record_json(const HostRecord& record);
 Json report_json(const HostId& host, const HostReport& report);

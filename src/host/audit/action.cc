@@ -50,6 +50,8 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/grow"}, "vm grow"},
       {{"POST", "/v1/vms/{vm}/concurrency"}, "vm set"},
       {{"POST", "/v1/vms/{vm}/prefer-site"}, "vm set --prefer-site"},
+      {{"POST", "/v1/vms/{vm}/network"}, "vm set (network)"},
+      {{"PUT", "/v1/network"}, "network set"},
       {{"POST", "/v1/vms/{vm}/rollout"}, "apply (marking a VM)"},
       {{"PUT", "/v1/rollouts"}, "apply (recording a rollout)"},
       {{"POST", "/v1/vms/{vm}/move"}, "vm move"},
