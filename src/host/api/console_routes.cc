@@ -35,7 +35,6 @@ HttpResponse response_with(ConsoleText text, const Wanted& wanted) {
   HttpResponse response{.body = std::move(text.text),
                         .content_type = "text/plain; charset=utf-8",
                         .headers = {{"x-content-type-options", "nosniff"}}};
-  if (!text.has_offsets) return response;
   response.headers.insert({{kCursorHeader, cursor_text(text.vm, text.next)},
                            {kEarlierHeader, std::to_string(text.earlier)},
                            {kLaterHeader, std::to_string(text.later)},

@@ -1,4 +1,4 @@
-// The texts of the awaited replies for which the journal has no room, from the eighth level.
+// The texts of the awaited replies for which the journal has no room.
 //
 // The journal has each one's position (awaited.h), so the table's index is not used, and dropping reads
 // nothing. A reply that stays for long is moved to the end, once it holds up enough that have been released.

@@ -110,9 +110,8 @@ TEST_F(AwaitedInPages, ManySendersThatHaveGoneShutNobodyOut) {
   EXPECT_TRUE(has_all(gateway));
 }
 
-TEST_F(AwaitedInPages, AnImportNeedsTheirLevelAndPlacesWithinTheTable) {
+TEST_F(AwaitedInPages, AnImportNeedsPlacesWithinTheTable) {
   request(vm, 10);
-  EXPECT_TRUE(needs_eighth_level(journal.state()));
   EXPECT_TRUE(imported_events({.state = image.read_journal()}, {}));
   auto [key, value] = Awaited::encode({vm.client, 10}, 0, {GiB, 1});
   journal.record(device::Extension{extension::kAwaitedInPages, std::move(key), std::move(value)});

@@ -44,9 +44,6 @@ uint64_t surviving(const ConsoleNotes& notes, ConsoleCursor cursor) {
 
 }  // namespace
 
-// An earlier holder may have learnt of the level before this one.
-bool Console::has_offsets() const { return pages_allowed_ || journal_start() > 0; }
-
 uint64_t Console::journal_start() const {
   return read_note<ConsolePages>(journal_.state(), extension::kConsolePages).journal_start;
 }
@@ -61,14 +58,13 @@ void Console::print(std::string_view text, const Secrets& secrets, bool last) {
   if (text.empty() && !last) return;
   ConsoleNotes notes = notes_in(journal_);
   const Secrets::Unfinished before = notes.unfinished;
-  // A holder of 0.4.0 would not print what has waited.
-  keep(secrets.hide_next(notes.unfinished, text, last || !has_offsets()));
+  keep(secrets.hide_next(notes.unfinished, text, last));
   if (notes.unfinished != before) record_notes(journal_, notes);
 }
 
 void Console::keep(std::string text) {
   const std::string& tail = journal_.state().console;
-  if (has_offsets() && tail.size() + text.size() > limits::kConsole) {
+  if (tail.size() + text.size() > limits::kConsole) {
     const uint64_t start = journal_start();
     const uint64_t new_start = start + tail.size() + text.size() - limits::kConsole;
     for (uint64_t offset = next_page_start(start); offset < new_start; offset += kPageSize) {
@@ -108,7 +104,6 @@ std::string Console::record(CheckpointNumber /*number*/) {
 }
 
 Console::Reading Console::read(const ConsoleQuery& query) const {
-  if (query.after && !has_offsets()) return {};
   const ConsoleNotes notes = notes_in(journal_);
   const uint64_t in_journal = journal_start();
   const uint64_t kept_to = query.after ? std::min(surviving(notes, *query.after), end()) : in_journal;
@@ -123,8 +118,7 @@ Console::Reading Console::read(const ConsoleQuery& query) const {
   const uint64_t series_end = is_last_series ? end() : next_series->offset;
   const uint64_t to = std::min(from + kMostAtOnce, series_end);
 
-  Reading reading{{.has_offsets = has_offsets(),
-                   .offset = from,
+  Reading reading{{.offset = from,
                    .next = {next_series == notes.series.begin() ? 0 : std::prev(next_series)->series, to},
                    .skipped = from - wanted,
                    .undone = query.after ? query.after->offset - kept_to : 0,

@@ -1,6 +1,6 @@
 // A VM's console: one run of bytes for the VM's whole life, each with its offset. The journal has the last
 // 64 KiB, which every takeover loads. Older text goes to a ring of pages in the state image, which are read
-// only for whoever asks. Below the seventh level there is no ring, and offsets mean nothing.
+// only for whoever asks.
 #pragma once
 
 #include "protocol/devices/device.h"
@@ -24,7 +24,6 @@ struct ConsoleQuery {
 struct ConsoleText {
   VmId vm;
   std::string text;
-  bool has_offsets = false;
   uint64_t offset = 0;
   ConsoleCursor next;
   uint64_t skipped = 0;  // Bytes that were asked for, and are no longer kept.
@@ -57,7 +56,6 @@ class Console final : public Device {
 
   explicit Console(Journal& journal) : journal_(journal) {}
 
-  void allow_pages() { pages_allowed_ = true; }
   // Unless the text is its program's `last`, an end that may be the start of a secret waits for the rest.
   void print(std::string_view text, const Secrets& secrets, bool last);
   void begin_series(Generation generation);
@@ -73,13 +71,11 @@ class Console final : public Device {
   Result<ConsoleText> complete(Reading reading, std::string_view pages) const;
 
  private:
-  bool has_offsets() const;
   uint64_t journal_start() const;
   uint64_t oldest() const;
   void keep(std::string text);
 
   Journal& journal_;
-  bool pages_allowed_ = false;
   std::optional<uint64_t> filed_;
   std::string changes_;
 };

@@ -16,7 +16,7 @@ class ConsoleTest : public testing::Test {
 
   void take_over() {
     journal = Journal::load(image.read_journal()).value();
-    console.emplace(journal).allow_pages();
+    console.emplace(journal);
   }
 
   void cut() {
@@ -80,17 +80,6 @@ TEST_F(ConsoleTest, AFollowerThatIsOvertakenIsToldHowFarEvenDuringItsRead) {
     EXPECT_EQ(text.text.empty(), more == 2 * MiB);
     EXPECT_TRUE(text.text == printed.substr(text.offset, text.next.offset - text.offset));
   }
-}
-
-TEST_F(ConsoleTest, BelowTheSeventhLevelItWritesOnlyWhatAnOlderHolderKeepsUp) {
-  console.emplace(journal);
-  print(MiB);
-  EXPECT_TRUE(journal.state().extensions.empty());
-  EXPECT_FALSE(console->read({}).text.has_offsets);
-  console->allow_pages();
-  print(1);
-  EXPECT_TRUE(needs_seventh_level(journal.state()));
-  EXPECT_TRUE(read({}).text == printed.substr(MiB - limits::kConsole));
 }
 
 TEST_F(ConsoleTest, TheNextPrimaryFilesWhatNoCheckpointHasCalledFiled) {

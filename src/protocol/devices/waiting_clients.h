@@ -2,8 +2,8 @@
 // replies. It refuses the new requests of those that have much to fetch, and gives up on those that are gone.
 // It never gives up on a VM (calls/vm_calls.h), which is asked instead.
 //
-// From the eighth level the room is in pages, where each open request has space for the largest reply. Below
-// that there is only the journal, and when its room is used the guest waits.
+// The room is in pages, where each open request has space for the largest reply. Until the clients have moved
+// there, it is only the journal, and when its room is used the guest waits.
 #pragma once
 
 #include "protocol/state/journal.h"

@@ -127,12 +127,11 @@ Places Admission::places() const {
   return places;
 }
 
-// An import may come from a host of 0.4.0 at any level. A kernel of that time keeps no account of what is
-// owed.
+// The guest may come straight from a host of 0.4.0, by a lift or an import. A kernel of that time keeps no
+// account of what is owed.
 bool Admission::needs_guard() const {
   const DeviceState& state = tenure_.state();
-  if (!guest_.old_kernel().value_or(false) || state.import.parts == 0 || was_ever_guarded(state))
-    return false;
+  if (!guest_.old_kernel().value_or(false) || was_ever_guarded(state)) return false;
   const std::optional<Vitals> vitals = guest_.vitals();
   return vitals ? !vitals->owing.known : guest_.owing() && !guest_.owing()->known;
 }

@@ -49,7 +49,7 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
     lineage::add_original(state, end.original.id);
     state.origin = end.original;
   }
-  // They were the original's senders. And the copy's cluster may be below the level that keeps their lists.
+  // They were the original's senders.
   // Where the replies go to pages, the copy's inbox does this.
   while (!state.has_paged_clients() && !state.awaited.sessions().empty()) {
     const auto [key, no_list] = Awaited::encode(state.awaited.sessions().begin()->first, {});
@@ -79,29 +79,12 @@ Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end, ImageSize
   });
 }
 
-bool needs_seventh_level(const DeviceEvent& event) {
-  if (std::holds_alternative<device::TableMarks>(event)) return true;
-  const auto* found = std::get_if<device::Extension>(&event);
-  return found != nullptr && is_of_seventh_level(found->kind);
-}
-
 bool needs_seventh_level(const DeviceState& state) {
   if (!state.tables.empty()) return true;
   // A host of 0.4.0 that ends the import would keep the senders' lists, which `imported_state` drops.
   return !state.awaited.sessions().empty() || call_hold::is_needed(state) ||
          std::ranges::any_of(state.extensions,
                              [](const auto& each) { return is_of_seventh_level(each.first.first); });
-}
-
-bool needs_eighth_level(const DeviceEvent& event) {
-  if (std::holds_alternative<device::NeedsLevel>(event)) return true;
-  const auto* marks = std::get_if<device::TableMarks>(&event);
-  return marks != nullptr && marks->table >= device::TableName::call_keys;
-}
-
-bool needs_eighth_level(const DeviceState& state) {
-  return state.needed_level >= kEighthLevel ||
-         std::ranges::any_of(state.tables, [](const auto& each) { return needs_eighth_level(each.second); });
 }
 
 void note_eighth_level(Journal& journal) {
@@ -121,15 +104,13 @@ bool needs_ninth_level(const DeviceState& state) {
          std::ranges::any_of(state.tables, [](const auto& each) { return needs_ninth_level(each.second); });
 }
 
-uint32_t level_for_pages(std::string_view changes) {
-  uint32_t level = 0;
+bool has_pages_of_ninth_level(std::string_view changes) {
   while (const auto patch = take_patch(changes)) {
-    if (!ImageSizes::is_far(patch->header.space, patch->header.page)) continue;
-    if (patch->header.page - ImageSizes::kFirstFarPage >= ImageSizes::kFarPagesOfEighthLevel)
-      return kNinthLevel;
-    level = kEighthLevel;
+    if (ImageSizes::is_far(patch->header.space, patch->header.page) &&
+        patch->header.page - ImageSizes::kFirstFarPage >= ImageSizes::kFarPagesOfEighthLevel)
+      return true;
   }
-  return level;
+  return false;
 }
 
 Bytes awaiting_import() {

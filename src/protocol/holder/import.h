@@ -20,19 +20,15 @@ struct ImportEnd {
 Result<DeviceState> imported_state(const ImportEnd& end);
 // The events that give the empty journal of a VM of these sizes that state.
 Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end, ImageSizes sizes);
-// A holder of 0.4.0 would ignore it, and so could run a job or a request again, or a held program.
-bool needs_seventh_level(const DeviceEvent& event);
+// Exports may go to a cluster of any release, so they still say what an older one must refuse to import.
+// A holder of 0.4.0 would ignore this state, and so could run a job or a request again, or a held program.
 bool needs_seventh_level(const DeviceState& state);
-// A host of 0.5.0 would misread it, or has no place for some of its pages.
-bool needs_eighth_level(const DeviceEvent& event);
-bool needs_eighth_level(const DeviceState& state);
-// A host of 0.6.0, likewise.
+// Before each checkpoint. It marks a state that a host of 0.5.0 would misread.
+void note_eighth_level(Journal& journal);
+// A host of 0.6.0 would misread these, or has no place for them.
 bool needs_ninth_level(const DeviceEvent& event);
 bool needs_ninth_level(const DeviceState& state);
-// The level from which every replica has a place for these pages. 0 if that is so at any.
-uint32_t level_for_pages(std::string_view changes);
-// Before each checkpoint at the eighth level.
-void note_eighth_level(Journal& journal);
+bool has_pages_of_ninth_level(std::string_view changes);
 
 // Changes that make the state image of a VM that awaits its first part.
 Bytes awaiting_import();

@@ -82,7 +82,7 @@ void Lifecycle::begin_restart(RestartRequest request, Callback<> done) {
   if (!tenure_.replicated())
     return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
   if (const Result<> room = past_restarts::make_room(tenure_.journal); !room) return done(room);
-  keep_unnamed_restarts(tenure_.journal, true, restart_ != nullptr);
+  keep_unnamed_restarts(tenure_.journal, restart_ != nullptr);
   if (request.old_restarts_settled) settle_unnamed_restarts(tenure_.journal);
   runs::add_missing(tenure_.journal);
   const std::optional<Release> current = releases_in(tenure_.state()).current;

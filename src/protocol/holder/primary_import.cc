@@ -26,7 +26,8 @@ void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
   if (!shelf::importable(changes.view(), tenure_.meta().sizes)) {
     return done(fail(Errc::invalid, "the part is malformed, or does not fit the VM"));
   }
-  if (tenure_.context.level() < level_for_pages(changes.view())) return done(too_new());
+  if (tenure_.context.level() < kNinthLevel && has_pages_of_ninth_level(changes.view()))
+    return done(too_new());
   if (!so_far.open && !lineage::as_imported(state())) return done(has_run());
   if (number > so_far.parts) {
     if (!so_far.open) return done(fail(Errc::conflict, "the VM is not being imported"));

@@ -194,9 +194,6 @@ struct MachineStart {
   std::optional<uint64_t> terminate;
   bool kill = false;  // It gets SIGKILL instead. Only for a guest with Vitals::sees_to_end.
   GuestClock clock;   // From which a newly loaded program's goes on.
-  // The memory may take the format that processes and lazy mappings need, which a host of 0.4.0 cannot run.
-  bool allows_paging = true;
-  bool allows_copy_on_write = true;  // Likewise for pages that processes read together, and a host of 0.5.0.
   // The guest is known to have lived then, on another host. An idle one has no checkpoints to show that.
   Period alive;
   bool needs_sockets = false;   // If it has no kernel yet, it is to get the larger one.

@@ -4,7 +4,6 @@
 #include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/releases/runs.h"
-#include "protocol/wire/reasons.h"
 #include "protocol/wire/wire_schema.h"
 
 namespace keel {
@@ -80,11 +79,6 @@ bool is_same_release(const Release& old, const Release& next) {
 std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release) {
   if (const auto end = release.run.empty() ? std::nullopt : runs::end_of(state, release.run)) return end;
   return release.finished ? std::optional(GuestExit{}) : std::nullopt;
-}
-
-// A host of 0.4.0 would run the job again.
-tl::unexpected<Error> too_early_for_jobs() {
-  return fail(Errc::conflict, reason::kOlderHost, "a job can be declared only after `keel host raise-level`");
 }
 
 device::Starting start_of(const Program& program, Duration up_after) {

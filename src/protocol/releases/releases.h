@@ -81,7 +81,6 @@ bool has_finished(const Release& release, const std::optional<GuestExit>& exit);
 bool is_same_release(const Release& old, const Release& next);
 // For a release that is about to be loaded: how it ended, if it must not run again.
 std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release);
-tl::unexpected<Error> too_early_for_jobs();
 
 // For a program that has just been loaded.
 device::Starting start_of(const Program& program, Duration up_after);

@@ -55,12 +55,12 @@ uint64_t count_early_releases(const DeviceState& state) {
   return had_only_one ? 1 : numbered;
 }
 
-void keep_unnamed_restarts(Journal& journal, bool is_named, bool under_way) {
+void keep_unnamed_restarts(Journal& journal, bool under_way) {
   const std::optional<Program>& program = journal.state().program;
   if (!program || !program->has_root() ||
       read_note<Note>(journal.state(), extension::kUnnamedRestarts).is_final)
     return;
-  Note note{is_named, unnamed_restarts_in(journal.state())};
+  Note note{true, unnamed_restarts_in(journal.state())};
   note.restarts.has_others |= under_way;
   journal.record(as_note(extension::kUnnamedRestarts, "", note));
 }
