@@ -1003,7 +1003,8 @@ paths:
       operationId: raiseLevel
       summary: Use the formats of the hosts' wire version, and refuse older hosts
       description: >-
-        409 while the hosts' versions differ, or a service has the kernel of 0.2.0. 503 while a VM has no primary.
+        409 while the hosts' versions differ. After an upgrade from 0.4.0 or earlier, also 409 while a service has the
+        kernel of 0.2.0, and 503 while a VM has no primary.
       responses:
         "200":
           description: The cluster's level
@@ -1478,7 +1479,7 @@ components:
         calls_in_doubt: {type: integer}
         pending_outputs:
           type: [array, "null"]
-          description: What it has yet to send or learn, by outlet. Null if it has no primary, or one of 0.5.0
+          description: What it has yet to send or learn, by outlet. Null if it has no primary
           items:
             type: object
             properties:

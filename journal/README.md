@@ -153,6 +153,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Status of 200 hosts in under a second](decisions/operations/fleet-status.md)
 - [Revoking a certificate](decisions/operations/revocation.md)
 - [A folder of backups is marked, and the hosts can prove that it is theirs](decisions/operations/a-store-is-marked.md)
+- [Old hosts go, and their data stays](decisions/operations/old-hosts.md)
 
 ## Measurements
 

@@ -9,6 +9,7 @@ keel_guest(reporter guests/reporter.c)
 keel_guest(spinner guests/spinner.c)
 keel_guest(starter guests/starter.c)
 keel_guest(tenant guests/tenant.c)
+keel_guest(veteran guests/veteran.c)
 keel_guest(witness independent/witness.c)
 
 find_package(CLI11 REQUIRED)

@@ -201,20 +201,6 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
             jsonschema.validate(json.loads(response.body), schema)
 
 
-def test_a_host_that_has_yet_to_learn_the_level_refuses_nothing_for_good(cluster):
-    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-    cluster.send("teller", "count")
-    cluster.dev("pause", "lease-store")
-    cluster.dev("restart", "h4")
-    cluster.get("/healthz", via=["h4"])
-    with closing(cluster.api(["h4"], patience=30)) as api:
-        for method, route in (("DELETE", "inbox/harness"), ("POST", "expose?hostname=teller.example"),
-                              ("POST", "prefer-site?site=s1")):
-            assert refusal(api.once(method, f"/v1/vms/teller/{route}")) == (503, "unavailable"), route
-    cluster.dev("resume", "lease-store")
-    assert cluster.call("DELETE", "/v1/vms/teller/inbox/harness", via=["h4"], patience=30).status == 200
-
-
 def test_another_site_cannot_use_a_browsers_certificate(teller):
     with closing(HTTPSConnection(teller.servers["h1"]["address"], context=teller.tls, timeout=30)) as browser:
         browser.request("POST", "/v1/vms/teller/stop", headers={"Origin": "https://example.com"})

@@ -15,6 +15,7 @@ from harness import BUILD, CommandFailed, Teller, wait_for
 from harness.cluster import run
 from test_runbook import SECTIONS, open_site, undisturbed
 from upgrade.servers import released_build
+from upgrade.stored import fetch, on_demand
 
 UNKNOWN = 5
 LEASE1 = "127.0.8.11:2379"
@@ -106,18 +107,25 @@ def test_a_revoked_member_is_cut_off_both_ways(tmp_path, leads):
         assert unsure.value.code == UNKNOWN
 
 
-def start_with_members_of(site, version):
-    """The members run from that release's folders and package. The machines then get the new package."""
-    released = released_build(version) / "bin"
-    site.shell(f"{released}/keel init cluster.toml --dir prod\n"
-               f"PATH={released}:$PATH\n"
+def start_with_members_of(site, version, programs=BUILD):
+    """The members run from that release's folders. The machines then get the new package."""
+    def replace(folder, old, new):
+        for file in folder.rglob("*"):
+            if file.is_file() and old.encode() in (text := file.read_bytes()):
+                file.write_bytes(text.replace(old.encode(), new.encode()))
+
+    def init(released, folder):
+        run(released / "bin/keel", "init", site.folder / "cluster.toml", "--dir", folder)
+        replace(folder, str(site.folder), "@SITE@")
+
+    replace(fetch("runbook", version, init, site.folder / "prod"), "@SITE@", str(site.folder))
+    site.shell(f"PATH={programs}/bin:$PATH\n"
                "for m in $members; do install_folder $m; systemctl start keel@$m; done")
     members, site.members = site.members, []
     site.start()
     site.members = members
     site.cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     run("tar", "-C", BUILD / "bin", "-cf", site.folder / "keel.deb", "keeld")
-    return released
 
 
 @pytest.mark.parametrize("version, revoked, problem", [("0.4.0", "etcd:lease4", "own calls"),
@@ -151,11 +159,12 @@ def test_a_running_store_of_an_earlier_release_gets_both_ways_gated(tmp_path, ve
         assert not writes_by_its_own_socket(site, "lease1")
 
 
+@on_demand
 def test_a_lease_store_of_0_4_0_is_renewed_and_mended_before_its_upgrade(tmp_path):
     """Both write the new scripts, which the old package must be able to run."""
     with open_site(tmp_path) as site:
-        released = start_with_members_of(site, "0.4.0")
-        site.shell(f"ln -sf {released}/keeld bin/keeld")
+        start_with_members_of(site, "0.4.0", released := released_build("0.4.0"))
+        site.shell(f"ln -sf {released}/bin/keeld bin/keeld")
         site.destroy("lease3")
         site.follow("Replacing a lease store member")
         site.shell("for m in $members; do restart_member $m; done")

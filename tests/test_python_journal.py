@@ -14,7 +14,7 @@ import pytest
 import keel_client
 from harness import wait_for
 from keel_client import Client, JournalError
-from upgrade.servers import released_build
+from upgrade.stored import released_client
 
 PAYROLL = """
 import os, signal, sys, time
@@ -116,9 +116,8 @@ def test_a_reply_is_in_the_journal_before_the_vm_may_drop_it(teller, tmp_path, m
 
 
 def test_a_released_clients_log_is_taken_in_and_its_absence_is_refused(teller, tmp_path):
-    scripts = Path(__file__).parents[1] / "scripts"
-    release = Path(subprocess.check_output([scripts / "build-released", "0.3.0"], text=True).strip())
-    first = crashing_payroll(teller, tmp_path / "journal", "old", package=release / "python/keel_client")
+    released = released_client("0.3.0", tmp_path) / "keel_client"
+    first = crashing_payroll(teller, tmp_path / "journal", "old", package=released)
     shutil.copy(tmp_path / "journal", tmp_path / "alone")
     with Client(teller.profile) as client, pytest.raises(JournalError, match="-wal file, which is missing"):
         client.inbox("teller", "old", journal=tmp_path / "alone")
@@ -132,7 +131,7 @@ def test_the_last_releases_client_pays_a_reused_name_and_shares_a_journal_with_t
     cluster.create_vm("teller")
     cluster.keel("vm", "delete", "teller")
     cluster.create_vm("teller")
-    released = released_build("0.4.0") / "python/keel_client"
+    released = released_client("0.4.0", tmp_path) / "keel_client"
     first = crashing_payroll(cluster, tmp_path / "journal", "both", package=released)
     with Client(cluster.profile) as client:
         inbox = client.inbox("teller", "both", journal=tmp_path / "journal")

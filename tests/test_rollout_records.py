@@ -2,7 +2,6 @@
 
 import json
 import signal
-import subprocess
 
 import pytest
 
@@ -10,7 +9,6 @@ from harness import wait_for
 from test_apply import REFUSED, UNKNOWN, refusal
 from test_rollouts import (VMS, abort, await_flaw, c, declare, is_in_the_way,  # noqa: F401
                            kill_apply_at_its_first_vm, program, running_apply, settings)
-from upgrade.servers import released_build
 
 
 def rollouts(cluster):
@@ -90,24 +88,6 @@ def test_a_command_that_ended_after_its_decision_is_finished_by_the_next(c, decl
     assert (vm["program"]["env"]["FLAW"], vm["labels"], rollouts(c)["rollouts"]) == (
         "warms up" if state == "committed" else "", {}, [])
     assert c.call("PUT", f"/v1/rollouts?as_of={stored['as_of']}", json.dumps(stored).encode()).status == 409
-
-
-@pytest.mark.parametrize("flaw, then", [("harmless", "abort"), ("harmless", "repeat"), ("panics", "repeat")])
-def test_the_marks_of_an_interrupted_command_of_0_4_0_are_the_way_back(c, declare, flaw, then):  # noqa: F811
-    c.keel("apply", declare(), watch=0)
-    old = [released_build("0.4.0") / "bin/keel", "--profile", c.profile]
-    with subprocess.Popen([*old, "apply", declare(flaw), "--yes", "--watch", "600"]) as command:
-        await_flaw(c, "shop-1")
-        command.kill()
-    assert is_in_the_way(c, declare("warms up"))
-    if then == "abort":
-        assert abort(c) == ["shop-1"]
-    elif flaw == "panics":
-        assert "failed at shop-1" in refusal(c, "apply", declare(flaw), yes=True, watch=0.2)[1]
-    else:
-        c.keel("apply", declare(flaw), yes=True, watch=0)
-    left = flaw if (flaw, then) == ("harmless", "repeat") else ""
-    assert settings(c) == [({"FLAW": left}, "running", {})] * len(VMS)
 
 
 def test_the_way_back_and_the_fence_outlive_a_failover_and_the_lease_store(cluster, declare):  # noqa: F811

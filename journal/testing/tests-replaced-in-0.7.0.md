@@ -75,3 +75,47 @@ Four more pass only because a restart or an apply is refused, so each needs a tw
 | An apply after an upgrade must not bring back a paid batch | `test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named` |
 
 Two let a count on the owed list stand for any dropped response. `test_a_service_that_always_has_a_swap_open_is_ended_only_when_told` also demands the hold, and an exact count.
+
+## Hosts older than 0.6.0
+Hosts now upgrade one at a time only from level 8, and [CI builds only 0.6.0](../decisions/operations/old-hosts.md). Each test of tests/upgrade that was about data has a *twin*.
+The part that ran the release became a past, whose folders are stored. The rest runs as before, under the same name unless it is listed here. These hold for all twins:
+
+- The upgrade is a crash of every server, and no longer of the hosts alone. So this build also opens the old bank's log.
+- The cluster is at level 8 at once, so assertions that something waits for level 7 or 8 have ended.
+- `tests/guests/veteran.c` stands in for the Go services that an old release had started, and answers as they did.
+
+| Was | Is | Why it is as strict about the data |
+|---|---|---|
+| test_upgrade.py: `bulk` wrote 16,384 whole pages | 1,024 pages, four of them whole and the rest with a word or two | The same digests of memory, disk and export, with the last patches still in the log. **It is smaller:** the conversion copies far less, so the test that kills it has fewer steps to strike at |
+| The same: the inbox stays in the journal until `raise-level` | It moves after the lift | The same replies and owners before and after a move |
+| `test_the_last_release_is_upgraded_one_host_at_a_time_under_load`, from 0.4.0 | The same from 0.6.0 | Its checks of 0.4.0's kernel are in `test_a_crashed_business_goes_on_under_load[0.4.0]`: both refusals, the unreported entry, and going back |
+| `test_an_earlier_release_is_upgraded_on_all_hosts_together` | `test_a_crashed_business_goes_on_under_load`, for 0.2.0 to 0.5.0. The original runs on demand, now for those four | The same moves, crashes, restarts, payroll and books, from a crash with requests and a swap open. **Its service is C:** only the original has Go and Python under old kernels |
+| Its new host among old ones | `test_a_host_waits_beside_older_ones_until_they_raise_the_level`, with 0.6.0 at level 7 | It waits, says why and can go back. That a host which is too old exits is in test_versions.py |
+| `test_a_copy_that_the_first_release_ran_holds_the_next_copy` | In test_upgrade.py | The same |
+| `test_calls_keys_and_backups_outlast_a_rolling_upgrade`, from 0.5.0 | The same from 0.6.0, and `..._outlast_a_lift` from 0.5.0 | The same keys, owed list and restores. The open call must be made under its key or, since its age is unknown after a reboot, be in doubt and not be sent. **Its backups begin after the lift,** so no owed list is restored from 0.5.0's objects. The next row has those objects |
+| `test_each_release_goes_on_from_the_others_objects_and_both_can_read_them`, with 0.5.0 | The same with 0.6.0, and `test_this_build_goes_on_from_a_releases_objects_and_restores_them` | No fresh start, and all verifies. It also restores each old instant. That 0.5.0 reads new objects has ended |
+| test_old_calls.py, where the VM moved to a new host | Twins. For the last, a host of 0.6.0 resolved the call and one of 0.5.0 wrote it again | The same verdicts and arrivals |
+| test_dear_requests.py also sent its 32 requests to 0.4.0 | The past sends two | The same 32 after the lift, and after an import. It fails without the guard |
+| test_old_keys.py, through gateways of both releases | A twin, through each gateway | The same keys, statuses and settings. The new command's `expose` at old hosts has ended |
+| `test_a_released_root_grows_and_takes_copies_once_the_level_has_risen` | `test_a_released_root_grows_and_takes_copies` | The same |
+| `test_a_loud_vm_runs_on_both_releases_and_can_be_followed_afterwards` | `test_a_loud_vms_console_is_kept_and_can_be_followed` | The same text |
+| `test_a_restart_from_before_the_upgrade_is_recognised_with_other_times` | A case of `test_a_restart_from_before_the_upgrade_is_recognised` | The same |
+| `test_a_batch_does_not_come_again_through_what_release_0_3_0_did_or_asks` | `..._did`, and on demand `..._the_command_of_0_3_0_asks` | The same two halves |
+| `test_the_marks_of_an_interrupted_command_of_0_4_0_are_the_way_back` | In test_old_applies.py, on a stored cluster | The same three endings. The bad release crashes, where it panicked |
+| `test_a_running_store_of_an_earlier_release_gets_both_ways_gated` | The members run from stored folders, under this build's gate | The same refusals and steps |
+| The released Python clients in test_python_journal.py | Stored packages | The same files |
+| The simulator's `MoveToPages.WaitsForTheLevelAndSurvivesALossOfPower` | `MoveToPages.SurvivesALossOfPower`, which defers the move by a hook | The same 18 moments and checks |
+| Two tests of `AwaitedReplies`, in the journal and in pages at level 7 | `AwaitedInJournal` | A paged inbox no longer keeps them in the journal alone |
+| `Resume.AThreadsTurnMayHaveEndedBeforeTheHostBooted`, below level 8 | With an old kernel's version | The clock counts the same ten years |
+
+These also run only on demand: test_old_bank.py, and `test_a_lease_store_of_0_4_0_is_renewed_and_mended_before_its_upgrade`.
+
+These have ended, since they were only about running beside a host older than 0.6.0:
+
+- test_new_kernel.py, test_newer_copies.py and test_waits_for_level.py.
+- `test_hosts_go_back_and_forth_and_their_places_follow`, `test_a_working_folder_waits_until_every_host_knows_of_it`, and `test_the_new_command_brings_a_new_batch_to_old_hosts` for 0.5.0.
+- `test_a_host_that_has_yet_to_learn_the_level_refuses_nothing_for_good`, whose three refusals for level 7 are gone.
+- The unit tests `Processes.BesideOlderHostsThereIsExecButNoFork`, `ProcessMemory.BesideOlderHostsAForkKeepsTheirFormat`, `CallKeysAtLevel7.UseNoPageThatAnOlderHostLacks` and
+  `ConsoleTest.BelowTheSeventhLevelItWritesOnlyWhatAnOlderHolderKeepsUp`.
+- An assertion of `AwaitedInPages.AnImportNeedsPlacesWithinTheTable`, that such an import needs level 8.
+- The cases L49, L50 and S13, which upgrade 0.4.0 one host at a time. The guests of the first and last have twins in test_old_batches.py and test_dear_requests.py.

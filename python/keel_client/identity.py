@@ -26,7 +26,7 @@ class Identity:
         self.asking = asyncio.Lock()
         self.good_until = 0.0
         self.vm_id = ""
-        self.floor = self.last_number = 0  # The client's. A cluster below level 7 gives neither.
+        self.floor = self.last_number = 0  # The client's.
         self.clock_lead_ns: int | None = None  # Of the cluster's clock, over this machine's monotonic one.
 
     async def learn(self, deadline: float) -> str:

@@ -31,9 +31,11 @@ static int swaps_on_term, stays_on_term;
 
 static int is(const char* step, const char* prefix) { return strncmp(step, prefix, strlen(prefix)) == 0; }
 
+#ifdef __GLIBC__  // Only that gives a constructor the arguments.
 __attribute__((constructor)) static void before_main(int count, char** arguments) {
   if (count > 1 && strcmp(arguments[1], "abort-before-main") == 0) abort();
 }
+#endif
 
 // Until now the count was only in the memory.
 static void save_count(int signal) {

@@ -1,8 +1,8 @@
 """Load on the services of examples/, and their balances by the replies, the ledgers and the bank."""
 
 import base64
+import hashlib
 import itertools
-import random
 import sqlite3
 import threading
 from collections import defaultdict
@@ -12,6 +12,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from harness import Cluster, wait_for
+from harness.api import Api
 from harness.cluster import Json, run
 
 CLIENTS = 4
@@ -22,8 +23,9 @@ PAUSE_S = 0.02
 class Customers:
     """Of one VM. Each credits accounts one request at a time, and repeats a request until it is answered."""
 
-    def __init__(self, cluster: Cluster, vm: str) -> None:
+    def __init__(self, cluster: Cluster, vm: str, answered: int = 0) -> None:
         self.cluster = cluster
+        self.answered = answered  # Requests of each, before this load.
         self.vm = vm
         self.credits: list[tuple[str, int, int]] = []  # The account, the reply's balance, and the amount.
         self.stopping = threading.Event()
@@ -41,17 +43,20 @@ class Customers:
             client.result()
 
     def pay(self, client: int) -> None:
-        draw = random.Random(client)
         with closing(self.cluster.api()) as api:
-            for number in itertools.count(1):
+            for number in itertools.count(self.answered + 1):
                 if self.stopping.wait(PAUSE_S):
                     return
-                account, amount = f"{self.vm}{draw.randrange(ACCOUNTS)}", draw.randrange(1, 1000)
-                target = f"/v1/vms/{self.vm}/inbox/c{client}/{number}"
-                reply = api.call("PUT", target, f"{account} {amount}".encode(), 120)
-                head, _, balance = reply.body.partition(b"\r\n\r\n")
-                assert reply.status == 200 and head.split()[1] == b"200", (target, reply.body)
-                self.credits.append((account, int(balance), amount))
+                self.pay_once(api, client, number)
+
+    def pay_once(self, api: Api, client: int, number: int, timeout: float = 120) -> None:
+        draw = hashlib.sha256(f"{client}/{number}".encode()).digest()  # A repeat must be the same.
+        account, amount = f"{self.vm}{draw[0] % ACCOUNTS}", 1 + int.from_bytes(draw[1:5], "big") % 999
+        target = f"/v1/vms/{self.vm}/inbox/c{client}/{number}"
+        reply = api.call("PUT", target, f"{account} {amount}".encode(), timeout=timeout)
+        head, _, balance = reply.body.partition(b"\r\n\r\n")
+        assert reply.status == 200 and head.split()[1] == b"200", (target, reply.body)
+        self.credits.append((account, int(balance), amount))
 
     def wait_for_progress(self, replies: int = 20) -> None:
         goal = len(self.credits) + replies

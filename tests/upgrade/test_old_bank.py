@@ -6,8 +6,10 @@ from contextlib import closing
 from harness import BUILD, CommandFailed
 from harness.api import Api, tls_context
 from upgrade.servers import ADDRESSES, H4, Site, erase_data, released_build, write_folders
+from upgrade.stored import on_demand
 
 
+@on_demand
 def test_a_revocation_does_not_succeed_while_the_bank_takes_the_key(tmp_path):
     directory = tmp_path / "prod"
     write_folders(BUILD / "bin/keel", directory)

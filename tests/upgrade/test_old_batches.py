@@ -1,169 +1,144 @@
 """No batch or job that began before an upgrade is begun again after it."""
 
 import io
-import itertools
-import os
-import shutil
 import tarfile
 
 import pytest
 
-from harness import wait_for
 from test_apply import write_vms
-from test_apply_jobs import payments, restart
+from test_apply_jobs import payments
 from test_jobs import acknowledge
-from test_restart import REFUSED, STARTER, keel
-from test_root_growth import filer_root
-from upgrade.test_old_applies import released, root_with, upgrade
-from upgrade.test_old_roots import upgrade_together
-from upgrade.test_rolling import PLACES, site  # noqa: F401
+from test_restart import REFUSED, keel
+from upgrade.servers import PLACES
+from upgrade.stored import after
+from upgrade.test_old_applies import apply_as_released, job, root_with
+
+PROGRAM = ("--program", "/app", "--up-after", 0.1)
+BATCH = ("pay=jan", "sleep=600000")
 
 
-@pytest.mark.parametrize("policy", ["never", "on-failure"])
-@pytest.mark.parametrize("site", ["0.4.0"], indirect=True)
-def test_what_may_be_a_batch_is_restarted_only_once_it_is_declared_and_acknowledged(
-        site, tmp_path, policy):  # noqa: F811
-    c = site.cluster
-    shutil.copy(STARTER, root := filer_root(tmp_path / "root"))
-    program = ["vm", "--program", "/starter", "--up-after", 0.1]
-    site.keel("vm", "create", *program, "--root", root, "--disk", 32, "--restart", policy, *PLACES, "--",
-              "pay=alice", "sleep=600000")
-    c.wait_for_vm("vm", lambda vm: vm["swaps_answered"] == 1)
-    upgrade_together(site)
-    c.wait_until_protected("vm", timeout=120)
-    c.keel("host", "raise-level")
+def perhaps_a_batch(site, folder, policy):
+    root_with(folder, {})
+    site.keel("vm", "create", "vm", *PROGRAM, "--root", folder / "root", "--disk", 32, "--restart", policy,
+              *PLACES, "--", *BATCH)
+    site.cluster.wait_for_vm("vm", lambda vm: vm["swaps_answered"] == 1)
+
+
+@after(perhaps_a_batch, ("0.4.0", "never"), ("0.4.0", "on-failure"))
+def test_what_may_be_a_batch_is_restarted_only_once_it_is_declared_and_acknowledged(upgraded, past):
+    c, restart = upgraded.cluster, ("vm", "restart", "vm", *PROGRAM)
     c.wait_for_vm("vm", lambda vm: vm["old_kernel"])
-    refused = keel(c, "vm", "restart", *program)
+    refused = keel(c, *restart)
     assert (refused.returncode, c.vm("vm")["swaps_issued"]) == (REFUSED, 1)
-    assert ("--kind" if policy == "never" else "--safe-to-end") in refused.stderr
-    wait_for(lambda: keel(c, "vm", "set", "vm", "--kind", "worker").returncode == 0, "the declaration")
-    assert (keel(c, "vm", "restart", *program).returncode, c.vm("vm")["swaps_issued"]) == (REFUSED, 1)
+    assert ("--kind" if past.arguments == ("never",) else "--safe-to-end") in refused.stderr
+    c.keel("vm", "set", "vm", kind="worker")
+    assert (keel(c, *restart).returncode, c.vm("vm")["swaps_issued"]) == (REFUSED, 1)
     acknowledge(c, "vm")
-    c.keel("vm", "restart", *program)
+    c.keel(*restart)
 
 
-@released("0.5.0", "0.6.0")
-@pytest.mark.parametrize("asked", [True, False], ids=["client", "no client"])
-def test_an_earlier_programs_client_repeats_no_batch(site, tmp_path, asked):  # noqa: F811
-    def file(*args, token="first-token"):
-        (tmp_path / "token").write_text(token)
-        return write_vms(tmp_path, name="job", **root_with(tmp_path, {}), args=list(args), up_after_s=1,
-                         secrets={"TOKEN": "token"})
+def with_secret(folder, *args, token="first-token"):
+    (folder / "token").write_text(token)
+    return write_vms(folder, name="job", **root_with(folder, {}), args=list(args), up_after_s=1,
+                     secrets={"TOKEN": "token"})
 
-    c, batch = site.cluster, ("pay=jan", "sleep=600000")
-    site.keel("apply", file("say=report"), "--yes", "--watch", 0)
+
+def batch_after_report(site, folder, asked):
+    apply_as_released(site, with_secret(folder, "say=report"))
     if asked:
-        c.send("job", "count")
-    site.keel("apply", file(*batch), "--yes", "--watch", 0)
-    c.wait_for_vm("job", lambda vm: vm["swaps_answered"] == 1)
-    upgrade(site)
+        site.cluster.send("job", "count")
+    apply_as_released(site, with_secret(folder, *BATCH))
+    site.cluster.wait_for_vm("job", lambda vm: vm["swaps_answered"] == 1)
+
+
+@after(batch_after_report, *((release, asked) for release in ("0.5.0", "0.6.0") for asked in (True, False)))
+def test_an_earlier_programs_client_repeats_no_batch(upgraded, tmp_path):
+    c = upgraded.cluster
     for command in (["vm", "restart", "job", "--program", "/app", "--up-after", 1],
-                    ["apply", file(*batch, token="second-token"), "--yes", "--watch", 0]):
+                    ["apply", with_secret(tmp_path, *BATCH, token="second-token"), "--yes", "--watch", 0]):
         done = keel(c, *command)
         vm = c.vm("job")
         assert (done.returncode, vm["swaps_issued"], vm["program"]["release"]) == (REFUSED, 1, 2)
         assert "counts as a job" in done.stderr
 
 
-@pytest.mark.parametrize("months", [["jan", "feb"], ["jan", "feb", "mar"]], ids=["kept", "forgotten"])
-@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_job_that_ran_before_the_upgrade_does_not_run_again(site, tmp_path, months):  # noqa: F811
-    def file(month, **keys):
-        return write_vms(tmp_path, name="job", program=str(STARTER), kind="job",
-                         args=[f"pay={month}", "exit=0"], **keys)
-
-    def apply(month, **keys):
-        before = payments(c)
-        return keel(c, "apply", file(month, **keys), "--yes", "--watch", 0).returncode, payments(c) - before
-
-    c = site.cluster
+def declared_jobs(site, folder, *months):
     for month in months:
-        site.keel("apply", file(month), "--yes", "--watch", 0)
-        payments(c)
-    upgrade_together(site)
-    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["protected"], timeout=120)
-    c.keel("host", "raise-level")
+        apply_as_released(site, job(folder, month, kind="job"))
+        payments(site.cluster)
+
+
+@after(declared_jobs, ("0.5.0", "jan", "feb"), ("0.5.0", "jan", "feb", "mar"))
+def test_a_job_that_ran_before_the_upgrade_does_not_run_again(upgraded, tmp_path):
+    def apply(month, **keys):
+        before, file = payments(c), job(tmp_path, month, kind="job", **keys)
+        return keel(c, "apply", file, "--yes", "--watch", 0).returncode, payments(c) - before
+
+    c = upgraded.cluster
     assert apply("jan") == (REFUSED, 0)
     assert apply("apr", run="apr") == (0, 1)
     assert [apply("may"), apply("may", run="may")] == [(REFUSED, 0), (0, 1)]
 
 
-def repeat_after_the_upgrade(site, root, times):  # noqa: F811
+def restart(c, folder, vm, batch, time, request):
+    """With an archive whose bytes depend only on the batch and the time."""
+    (folder / "root/batch").write_text(batch)
+    with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w", format=tarfile.USTAR_FORMAT) as tar:
+        for name, mode in ("app", 0o755), ("batch", 0o644):
+            content, entry = (folder / "root" / name).read_bytes(), tarfile.TarInfo(name)
+            entry.size, entry.mode, entry.mtime = len(content), mode, time
+            tar.addfile(entry, io.BytesIO(content))
+    return c.call("POST", f"/v1/vms/{vm}/restart?program=/app&request={request}", archive.getvalue(),
+                  patience=60, timeout=120).status
+
+
+def pay(c, folder, month, time, request=None):
+    return restart(c, folder, "job", month, time, request or month), payments(c)
+
+
+def named_restarts(site, folder, *months):
     c = site.cluster
-    root.mkdir()
-    shutil.copy(STARTER, root / "app")
-    site.keel("vm", "create", "job", "--root", root, "--program", "/app", "--disk", 32, "--kind", "job",
-              *PLACES, "--", "pay=alice", "exit=0")
+    root_with(folder, {})
+    site.keel("vm", "create", "job", "--root", folder / "root", "--program", "/app", "--disk", 32, "--kind",
+              "job", *PLACES, "--", "pay=alice", "exit=0")
     payments(c)
-    (root / "batch").write_text("february")
-    os.utime(root / "batch", (1, 1))
-    first = restart(c, root, "february")
-    upgrade_together(site)
-    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["protected"], timeout=120)
-    c.keel("host", "raise-level")
-    os.utime(root / "batch", times)
-    return [first, restart(c, root, "february")]
+    assert [pay(c, folder, month, 1) for month in months] == [(200, n + 2) for n in range(len(months))]
 
 
-@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_restart_from_before_the_upgrade_is_recognised(site, tmp_path):  # noqa: F811
-    assert repeat_after_the_upgrade(site, tmp_path / "root", (1, 1)) == [(200, 2)] * 2
+@after(named_restarts, ("0.5.0", "feb"))
+@pytest.mark.parametrize("time", [1, 2], ids=["same times", "other times"])
+def test_a_restart_from_before_the_upgrade_is_recognised(upgraded, tmp_path, time):
+    assert pay(upgraded.cluster, tmp_path, "feb", time) == (200, 2)
 
 
-@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_restart_from_before_the_upgrade_is_recognised_with_other_times(site, tmp_path):  # noqa: F811
-    assert repeat_after_the_upgrade(site, tmp_path / "root", (2, 2)) == [(200, 2)] * 2
+@after(named_restarts, ("0.5.0", "feb", "mar", "apr"))
+def test_a_restart_that_may_be_from_before_the_upgrade_needs_a_run(lifted, tmp_path):
+    def again(month, time, request=None):
+        return pay(lifted.cluster, tmp_path, month, time, request)
 
-
-@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_restart_that_may_be_from_before_the_upgrade_needs_a_run(site, tmp_path):  # noqa: F811
-    def pay(month, time, name=None):
-        (root / "batch").write_text(month)
-        os.utime(root / "batch", (time, time))
-        return restart(c, root, name or month)
-
-    c = site.cluster
-    (root := tmp_path / "root").mkdir()
-    shutil.copy(STARTER, root / "app")
-    site.keel("vm", "create", "job", "--root", root, "--program", "/app", "--disk", 32, "--kind", "job",
-              *PLACES, "--", "pay=alice", "exit=0")
-    payments(c)
-    assert [pay(month, 1) for month in ("feb", "mar", "apr")] == [(200, 2), (200, 3), (200, 4)]
-    upgrade_together(site)
-    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["protected"], timeout=120)
-    assert [pay("feb", 2), pay("apr", 2)] == [(409, 4), (200, 4)]
-    c.keel("host", "raise-level")
-    assert pay("feb", 3) == (409, 4)
-    assert [pay(month, 3, f"{month}&run={month}") for month in ("may", "jun")] == [(200, 5), (200, 6)]
+    assert [again("feb", 2), again("apr", 2)] == [(409, 4), (200, 4)]
+    lifted.cluster.keel("host", "raise-level")
+    assert again("feb", 3) == (409, 4)
+    assert [again(month, 3, f"{month}&run={month}") for month in ("may", "jun")] == [(200, 5), (200, 6)]
     # The VM no longer keeps their releases.
-    assert [pay("mar", 4), pay("apr", 4), pay("jul", 4, "apr")] == [(200, 6), (200, 6), (409, 6)]
+    assert [again("mar", 4), again("apr", 4), again("jul", 4, "apr")] == [(200, 6), (200, 6), (409, 6)]
 
 
-@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_workers_restart_from_long_before_the_upgrade_is_not_made_again(site, tmp_path):  # noqa: F811
+def deployed_worker(site, folder):
+    root_with(folder, {}, program="filer")
+    site.keel("vm", "create", "vm", "--root", folder / "root", "--program", "/app", "--disk", 32, "--kind",
+              "worker", *PLACES)
+    assert [restart(site.cluster, folder, "vm", version, 1, version) for version in "123"] == [200] * 3
+
+
+@after(deployed_worker, "0.5.0")
+def test_a_workers_restart_from_long_before_the_upgrade_is_not_made_again(lifted, tmp_path):
     def deploy(version, time, more=""):
-        (root / "version").write_text(version)
-        os.utime(root / "version", (time, time))
-        with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
-            tar.add(root, ".")
-        return c.call("POST", f"/v1/vms/vm/restart?program=/filer&request={version}{more}",
-                      archive.getvalue(), patience=60, timeout=120).status
+        return restart(c, tmp_path, "vm", version, time, version + more)
 
-    c, root = site.cluster, filer_root(tmp_path / "root")
-    site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 32, "--kind", "worker",
-              *PLACES)
-    for version in "123":
-        deploy(version, 1)
-    upgrade_together(site)
-    c.wait_until_protected("vm", timeout=120)
-    assert [deploy("1", 2), c.send("vm", "read /version")] == [409, "3"]
-    upgrade(site)
-    assert [deploy("1", 2), deploy("4", 2), c.send("vm", "read /version")] == [409, 409, "3"]
-
-    def is_remembered():  # Not before the primary has heard of the new level, a moment after the command.
-        assert deploy(f"4.{next(tries)}", 2, "&old_restarts_settled=true") == 200
-        return deploy("5", 2) == 200
-
-    tries = itertools.count()
-    wait_for(is_remembered, "a restart that needs no confirmation")
-    assert [deploy("6", 2), deploy("5", 3), c.send("vm", "read /version")] == [200, 200, "6"]
+    c = lifted.cluster
+    assert [deploy("1", 2), c.send("vm", "read /batch")] == [409, "3"]
+    c.keel("host", "raise-level")
+    assert [deploy("1", 2), deploy("4", 2), c.send("vm", "read /batch")] == [409, 409, "3"]
+    assert [deploy("4", 2, "&old_restarts_settled=true"), deploy("5", 2)] == [200, 200]
+    assert [deploy("6", 2), deploy("5", 3), c.send("vm", "read /batch")] == [200, 200, "6"]

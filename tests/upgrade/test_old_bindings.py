@@ -3,8 +3,8 @@
 from harness import BUILD
 from test_gateway import ask, program, refusal  # noqa: F401
 from test_gateway_credentials import token
-from upgrade.servers import H1, H2, H4, HOSTS, Site, erase_data, released_build, write_folders
-from upgrade.test_rolling import PLACES, Operator
+from upgrade.servers import H1, H2, H4, HOSTS, PLACES, Site, erase_data, released_build, write_folders
+from upgrade.test_rolling import Operator
 
 
 def test_gateways_of_both_releases_know_each_others_repeats(program, tmp_path):  # noqa: F811

@@ -1,17 +1,14 @@
 """A kernel of 0.6.0 takes an exit with 0 for the end of a response, which must not make that end clean."""
 
-import pytest
-
 from cashier import Cashier, swapped
 from declarations import BETWEEN_REQUESTS
 from test_owed_swaps import owed
 from test_restart import keel
 from test_safe_to_end import WHOLE, root  # noqa: F401
-from upgrade.test_old_roots import upgrade_together
-from upgrade.test_rolling import PLACES, site  # noqa: F401
+from upgrade.servers import PLACES
+from upgrade.stored import upgrade_together
 
 
-@pytest.mark.parametrize("site", ["0.6.0"], indirect=True)
 def test_an_exit_that_ends_a_response_holds_the_next_program(site, root):  # noqa: F811
     c = site.cluster
     cut, whole = Cashier(c, "cut"), Cashier(c, "whole")

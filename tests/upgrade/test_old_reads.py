@@ -1,34 +1,33 @@
 """The kernel of 0.5.0 takes a thread for idle that waits for a read, which its holder must not trust."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from cashier import Cashier, root  # noqa: F401
+from cashier import Cashier
 from declarations import ON_EXIT
 from harness import wait_for
 from https_receiver import Gate, Receiver, response
 from test_restart import REFUSED, keel
-from upgrade.servers import HOSTS
-from upgrade.test_old_roots import upgrade_together
-from upgrade.test_rolling import PLACES, Operator, site  # noqa: F401
+from upgrade.servers import PLACES
+from upgrade.stored import after, guest
 
 
-@pytest.mark.parametrize("site", ["0.5.0"], indirect=True)
-def test_a_read_between_two_payments_is_no_idle_moment_under_an_old_kernel(
-        site, root, tmp_path):  # noqa: F811
-    c, gate, till = site.cluster, Gate(), Cashier(site.cluster)
+def cashier(site, folder):
+    (root := folder / "root").mkdir()
+    shutil.copy(guest(folder, "veteran"), root / "cashier")
+    with Receiver(site.cluster, folder) as bank:
+        site.configure(bank.table("plain"))
+    site.keel("vm", "create", "till", "--root", root, "--program", "/cashier", "--disk", 16, "--http", 8080,
+              "--outlet", "plain", "--env", "FINISHES=1", *PLACES)
+
+
+@after(cashier, "0.5.0")
+def test_a_read_between_two_payments_is_no_idle_moment_under_an_old_kernel(crashed, tmp_path):
+    c, gate, till = crashed.cluster, Gate(), Cashier(crashed.cluster)
     with Receiver(c, tmp_path) as bank:
         bank.scripts["/v1/credit"] = [lambda seen: gate(seen) if seen.method == "GET" else response()] * 999
-        for host in HOSTS:
-            site.stop(host)
-            with open(site.folder(host) / "keeld.toml", "a") as settings:
-                settings.write(bank.table("plain"))
-            Operator(site).start(host)
-        site.keel("vm", "create", till.name, "--root", root, "--program", "/cashier", "--memory", 128,
-                  "--disk", 64, "--http", 8080, "--outlet", "plain", "--env", "OUTLET=plain", "--env",
-                  "FINISHES=1", *PLACES)
-        upgrade_together(site)
+        crashed.configure(bank.table("plain"))
+        crashed.start_all()
         assert c.wait_for_vm(till.name, lambda vm: vm["protected"] and vm["old_kernel"], timeout=120)
         c.keel("host", "raise-level")
         till.ask("/convert")

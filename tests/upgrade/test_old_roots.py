@@ -1,12 +1,14 @@
 """The roots and consoles that released versions made can be grown, copied and followed."""
 
+import shutil
+
 import pytest
 
-from harness import BUILD, CommandFailed, wait_for
-from test_logs import CHATTER, following, lines
-from test_root_growth import check_disk, filer_root
-from upgrade.servers import H1, H2, HOSTS
-from upgrade.test_rolling import PLACES, Operator, released_build, site  # noqa: F401
+from harness import CommandFailed, wait_for
+from test_logs import following, lines
+from test_root_growth import check_disk
+from upgrade.servers import H1, PLACES, released_build
+from upgrade.stored import LAST_RELEASE, Past, after, guest, upgrade_together
 
 
 def refusal(cluster, *arguments):
@@ -17,34 +19,25 @@ def refusal(cluster, *arguments):
     return ""
 
 
-def upgrade_together(site, build=BUILD):  # noqa: F811
-    site.crash(*HOSTS)
-    site.build = build
-    site.start(*HOSTS)
-    assert all(map(site.await_start, HOSTS))
+def filer_root(folder):
+    (folder / "root/data").mkdir(parents=True)
+    shutil.copy(guest(folder, "filer"), folder / "root")
+    return folder / "root"
 
 
-@pytest.mark.parametrize("site", ["0.2.0", "0.3.0", "0.4.0"], indirect=True)
-def test_a_released_root_grows_and_takes_copies_once_the_level_has_risen(site, tmp_path):  # noqa: F811
-    c, root = site.cluster, filer_root(tmp_path / "root")
-    site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 8, *PLACES)
-    c.wait_until_protected("vm")
-    size = int(c.send("vm", "fill /data/full"))
-    upgrade_together(site)
-    c.wait_until_protected("vm", timeout=120)
-    grow, copy_out = ("vm", "grow", "vm", "--disk", "17G"), ("vm", "cp", "vm:/data/full", tmp_path)
-    for command in (grow, copy_out, ("vm", "logs", "vm", "--follow")):
-        assert "older_host" in refusal(c, *command)
+def full_disk(site, folder):
+    site.keel("vm", "create", "vm", "--root", filer_root(folder), "--program", "/filer", "--disk", 8, *PLACES)
+    return int(site.cluster.send("vm", "fill /data/full"))
 
-    c.keel("host", "raise-level")
-    for host in HOSTS:
-        wait_for(lambda: c.call("GET", "/v1/vms/vm/file?path=/filer", via=[host], patience=30).status == 200,
-                 f"{host} to learn of the level")
-    c.keel(*copy_out)
+
+@after(full_disk, "0.2.0", "0.3.0", "0.4.0")
+def test_a_released_root_grows_and_takes_copies(lifted, tmp_path):
+    c, root, size = lifted.cluster, tmp_path / "root", lifted.notes
+    c.keel("vm", "cp", "vm:/data/full", tmp_path)
     assert (tmp_path / "full").read_bytes() == b"x" * size
     copy_in = ("vm", "cp", tmp_path / "full", "vm:/data/again")
     assert "old_kernel" in refusal(c, *copy_in)
-    c.keel(*grow)
+    c.keel("vm", "grow", "vm", "--disk", "17G")
     c.keel("vm", "set", "vm", kind="worker")
     c.keel("vm", "restart", "vm", program="/filer")
     c.keel(*copy_in)
@@ -55,31 +48,54 @@ def test_a_released_root_grows_and_takes_copies_once_the_level_has_risen(site, t
     check_disk(c, "vm", tmp_path / "export")
 
 
-def pay_and_lay_roots(site, tmp_path, builds):  # noqa: F811
-    """The guest removes its first root's batch. Then it gets a partial root under each of these releases."""
-    c, root = site.cluster, filer_root(tmp_path / "root")
+def lay_roots(site, folder, releases):
+    """A partial one under each of these releases."""
+    for version in releases:
+        if site.build != (build := released_build(version)):
+            upgrade_together(site, build)
+            site.cluster.wait_until_protected("vm", timeout=120)
+        number = len(list(folder.glob("fix*")))
+        (fix := folder / f"fix{number}/data").mkdir(parents=True)
+        (fix / str(number)).write_text("bob")
+        site.keel("vm", "restart", "vm", "--root", fix.parent, "--program", "/filer")
+
+
+def roots(site, folder, *releases):
+    """The guest removes its first root's batch, and then gets other roots."""
+    root = filer_root(folder)
     (root / "data/jan").write_text("alice")
     (root / "lib").mkdir()
     site.keel("vm", "create", "vm", "--root", root, "--program", "/filer", "--disk", 32, *PLACES)
-    c.send("vm", "take /data/jan")
-    for number, version in enumerate(builds):
-        if site.build != (build := released_build(version)):
-            upgrade_together(site, build)
-            c.wait_until_protected("vm", timeout=120)
-        (fix := tmp_path / f"fix{number}/data").mkdir(parents=True)
-        (fix / str(number)).write_text("bob")
-        site.keel("vm", "restart", "vm", "--root", fix.parent, "--program", "/filer")
-    upgrade_together(site)
-    c.wait_until_protected("vm", timeout=120)
-    c.keel("vm", "set", "vm", kind="worker")
-    return root
+    site.cluster.send("vm", "take /data/jan")
+    lay_roots(site, folder, releases)
 
 
-@pytest.mark.parametrize("later", [[], ["0.4.0"], ["0.4.0"] * 3, ["0.4.0", "0.5.0", "0.6.0"]], ids=str)
-@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
-def test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named(
-        site, tmp_path, later):  # noqa: F811
-    c, root = site.cluster, pay_and_lay_roots(site, tmp_path, ["0.3.0", *later])
+def lift(site, folder, roots_of_last_release):
+    if roots_of_last_release:
+        site.build = released_build(LAST_RELEASE)
+        site.start_all()
+        site.cluster.wait_until_protected("vm", timeout=120)
+        lay_roots(site, folder, [LAST_RELEASE] * roots_of_last_release)
+        upgrade_together(site)
+    else:
+        site.start_all()
+    site.cluster.wait_until_protected("vm", timeout=120)
+    site.cluster.keel("vm", "set", "vm", kind="worker")
+
+
+def after_roots(*cases):
+    """Each is the release that made the VM, and those that laid further roots."""
+    def split(first, *later):
+        stored = tuple(release for release in later if release != LAST_RELEASE)
+        return Past(roots, first, stored), len(later) - len(stored)
+    return pytest.mark.parametrize("past, later", [split(*case) for case in cases], ids=map("-".join, cases))
+
+
+@after_roots(*(("0.3.0", "0.3.0", *later)
+               for later in ([], ["0.4.0"], ["0.4.0"] * 3, ["0.4.0", "0.5.0", "0.6.0"])))
+def test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named(crashed, later, tmp_path):
+    c, root = crashed.cluster, tmp_path / "root"
+    lift(crashed, tmp_path, later)
     restart = ("vm", "restart", "vm", "--root", root, "--program", "/filer")
     (fix := tmp_path / "code/lib").mkdir(parents=True)
     (fix / "new").write_text("code")  # In a folder that has not changed.
@@ -90,11 +106,10 @@ def test_a_batch_that_a_listing_has_forgotten_comes_again_only_if_it_is_named(
     assert [c.send("vm", f"read {path}") for path in ("/data/jan", "/lib/new")] == ["alice", "code"]
 
 
-@pytest.mark.parametrize("site, builds", [
-    ("0.3.0", []), ("0.3.0", ["0.4.0"]), ("0.5.0", ["0.5.0"]), ("0.5.0", ["0.6.0"] * 3),
-    ("0.6.0", ["0.6.0"] * 3)], indirect=["site"], ids=str)
-def test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches(site, tmp_path, builds):  # noqa: F811
-    c, root = site.cluster, pay_and_lay_roots(site, tmp_path, builds)
+@after_roots(("0.3.0",), ("0.3.0", "0.4.0"), ("0.5.0", "0.5.0"), ("0.5.0", *["0.6.0"] * 3), ("0.6.0",) * 4)
+def test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches(crashed, later, tmp_path):
+    c, root = crashed.cluster, tmp_path / "root"
+    lift(crashed, tmp_path, later)
     for month in "feb", "mar", "apr", "may":
         (root / "data" / month).write_text(month)
         c.keel("vm", "restart", "vm", root=root, program="/filer")
@@ -102,21 +117,17 @@ def test_a_disk_that_has_surely_forgotten_nothing_takes_new_batches(site, tmp_pa
     assert c.send("vm", "take /data/jan") != c.send("vm", "take /data/may")  # Only the second was there.
 
 
-def test_a_loud_vm_runs_on_both_releases_and_can_be_followed_afterwards(site, tmp_path):  # noqa: F811
-    c, seen = site.cluster, tmp_path / "seen"
-    Operator(site).install(H2, BUILD)
-    site.keel("vm", "create", "vm", "--program", CHATTER, *PLACES)
-    for host in (H1, H2):
-        c.wait_until_protected("vm")
-        last = int(c.send("vm", "lines 3000"))
-        c.keel("vm", "move", "vm", to=host, timeout=120)
-        kept = "".join(line + "\n" for line in lines("line", last))[-65536:]
-        assert site.keel("vm", "logs", "vm") == c.keel("vm", "logs", "vm")["console"] == kept
+def loud(site, folder):
+    site.keel("vm", "create", "vm", "--program", guest(folder, "chatter"), *PLACES)
+    assert site.cluster.send("vm", "lines 3000") == "3000"
 
-    upgrade_together(site)
-    c.wait_until_protected("vm", timeout=120)
-    c.keel("host", "raise-level")
-    wait_for(lambda: "Keel-Cursor" in c.call("GET", "/v1/vms/vm/console").headers, "the level")
-    later = "".join(line + "\n" for line in lines("line", int(c.send("vm", "lines 3000")), last + 1))
+
+@after(loud, "0.4.0")
+def test_a_loud_vms_console_is_kept_and_can_be_followed(lifted, tmp_path):
+    c, seen = lifted.cluster, tmp_path / "seen"
+    kept = "".join(line + "\n" for line in lines("line", 3000))[-65536:]
+    assert c.keel("vm", "logs", "vm")["console"] == kept
+    later = "".join(line + "\n" for line in lines("line", int(c.send("vm", "lines 3000")), 3001))
+    c.keel("vm", "move", "vm", to=H1, timeout=120)
     with following(c, "vm", seen):
         wait_for(lambda: seen.read_text() == kept + later, "the whole console")

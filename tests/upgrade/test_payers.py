@@ -2,8 +2,6 @@
 
 from contextlib import ExitStack, contextmanager
 
-import pytest
-
 from cashier import Cashier, root  # noqa: F401
 from harness import BUILD, Teller, tally, wait_for
 from https_receiver import Receiver
@@ -11,10 +9,9 @@ from test_owed_swaps import acknowledge, ask, debtor, keys_at_bank, owed, summar
 from test_restart import REFUSED, STARTER, keel, repeating, start, started
 from test_services import parsed
 from upgrade.customers import Customers
-from upgrade.servers import H1, H2, H3, HOSTS
-from upgrade.test_calls_and_backups import KEYED
-from upgrade.test_rolling import (PLACES, WITH_LEDGER, Operator, exported_file, level,  # noqa: F401
-                                  roots, site)
+from upgrade.servers import H1, H2, H3, HOSTS, PLACES
+from upgrade.test_rolling import WITH_LEDGER, Operator, exported_file, level, roots  # noqa: F401
+from upgrade.veteran import KEYED
 
 ON_REQUEST = "pays=on-request"
 
@@ -42,20 +39,11 @@ class Callers:
         wait_for(lambda: len(self.confirmed) >= goal, f"replies from {self.vm}", 90)
 
 
-def add_outlets(site, tables):  # noqa: F811
-    for host in HOSTS:
-        site.stop(host)
-        with open(site.folder(host) / "keeld.toml", "a") as settings:
-            settings.write(tables)
-        Operator(site).start(host)
-
-
 def undeclared(c):
     """The VMs that `keel status` asks to have declared."""
     return set(c.keel("status")["undeclared_payers"])
 
 
-@pytest.mark.parametrize("site", ["0.6.0"], indirect=True)
 def test_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, tmp_path):  # noqa: F811
     c, operator = site.cluster, Operator(site)
     cashier = ["--root", root, "--program", "/cashier", "--disk", 64, "--memory", 128, "--http", 8080]
@@ -69,7 +57,7 @@ def test_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, t
         started(c, "restart", "payroll", "--run", run, "--", f"pay=wages-{run}", "exit=0")
 
     with Receiver(c, tmp_path) as bank, ExitStack() as load:
-        add_outlets(site, bank.table("plain") + bank.table("keyed", KEYED))
+        site.configure(bank.table("plain") + bank.table("keyed", KEYED))
         c.bank("behave", reply_ms=[10, 30])
         create("go", "--root", roots / "go", "--program", "/settle", *WITH_LEDGER)
         create("teller", "--program", programs["teller"])

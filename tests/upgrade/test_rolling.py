@@ -15,25 +15,12 @@ from harness import BUILD, CommandFailed, Teller, tally, wait_for
 from harness.cluster import run
 from test_languages import GO
 from upgrade.customers import ACCOUNTS, Customers
-from upgrade.past import applied_keys
-from upgrade.servers import H1, H2, H3, H4, HOSTS, Site, erase_data, released_build, write_folders
+from upgrade.first_release import applied_keys
+from upgrade.servers import H1, H2, H3, H4, HOSTS, PLACES
+from upgrade.stored import on_demand
 
 THIS_TREE = Path(__file__).parents[2]
-PLACES = ("--hosts", f"{H2},{H3},{H1}", "--timeout", 120)
 WITH_LEDGER = ("--http", 8080, "--env", "JOURNAL=/journal", "--disk", 256, "--up-after", 60)
-
-
-@pytest.fixture
-def site(tmp_path, request):
-    released = released_build(getattr(request, "param", "0.4.0"))
-    write_folders(released / "bin/keel", tmp_path / "prod")
-    try:
-        with Site.open(tmp_path / "prod", released) as site:
-            site.start_all()
-            yield site
-            assert all(process.poll() is None for process in site.processes.values()), "a server ended"
-    finally:
-        erase_data(tmp_path / "prod")
 
 
 @pytest.fixture
@@ -136,8 +123,28 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
+class Payroll:
+    """A client with a journal."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.journal, self.salaries = cluster, folder / "pay", []
+
+    def pay_ten_more(self, packages):
+        """With the client in that folder, which asks for all the earlier ones again."""
+        keys = len(self.salaries) + 10
+        command = [sys.executable, "-B", "-c", KILLED_PAYROLL, self.cluster.profile, self.journal, str(keys)]
+        replies = subprocess.run(command, env={"PYTHONPATH": str(packages)}, stdout=subprocess.PIPE,
+                                 text=True).stdout.splitlines()
+        assert len(replies) == keys and replies[:-10] == self.salaries
+        self.salaries = replies
+
+    def check(self):
+        paid = sum(key.startswith("salary-") for key in applied_keys(self.cluster.audit()))
+        assert paid == len(self.salaries)
+
+
 class Business:
-    """Three VMs of the site's release under load, and a client with a journal."""
+    """Three VMs of the site's release under load, and a payroll."""
 
     def __init__(self, site, roots, folder, load):
         self.cluster, self.roots, self.folder, self.old = site.cluster, roots, folder, site.build
@@ -150,31 +157,20 @@ class Business:
         self.teller = load.enter_context(Teller(self.cluster, "teller"))
         self.operator = Operator(site)
         self.operator.clients = self.services | {"teller": self.teller}
-        self.salaries = []
+        self.payroll = Payroll(self.cluster, folder)
         self.pay_ten_more(self.old)
 
     def pay_ten_more(self, tree):
-        """With that tree's client, which asks for all the earlier ones again."""
-        keys = len(self.salaries) + 10
-        command = [sys.executable, "-B", "-c", KILLED_PAYROLL, self.cluster.profile, self.folder / "pay",
-                   str(keys)]
-        replies = subprocess.run(command, env={"PYTHONPATH": str(tree / "python")}, stdout=subprocess.PIPE,
-                                 text=True).stdout.splitlines()
-        assert len(replies) == keys and replies[:-10] == self.salaries
-        self.salaries = replies
+        self.payroll.pay_ten_more(tree / "python")
 
-    def renew_kernels(self):
+    def restart_all(self):
         assert refusals(self.cluster) == 0
-        assert old_kernels(self.cluster) >= {"go", "python"}
-        assert "(old kernel)" in run(BUILD / "bin/keel", "--profile", self.cluster.profile, "vm", "list")
         with open(self.roots / "python/settle.py", "a") as source:
             source.write("# A later release.\n")
-        # An old kernel cannot say what its program is owed. The examples ask the bank as they start.
-        for why in ("nothing says when it is safe to end", "too old to say"):
-            with pytest.raises(CommandFailed, match=why):
-                self.cluster.keel("vm", "restart", "go", program=self.roots / "go/settle")
-            for vm in ("go", "python", "teller"):
-                self.cluster.keel("vm", "set", vm, *BETWEEN_REQUESTS)
+        with pytest.raises(CommandFailed, match="nothing says when it is safe to end"):
+            self.cluster.keel("vm", "restart", "go", program=self.roots / "go/settle")
+        for vm in ("go", "python", "teller"):
+            self.cluster.keel("vm", "set", vm, *BETWEEN_REQUESTS)
         self.operator.restart("python", "--reconciles", "--program", "/usr/bin/python3", "--root",
                               self.roots / "python")
         self.operator.restart("go", "--reconciles", "--program", self.roots / "go/settle", "--env", "NEW=1")
@@ -182,8 +178,7 @@ class Business:
         assert old_kernels(self.cluster) == set()
 
     def check_books(self, restarts):
-        salaries = sum(key.startswith("salary-") for key in applied_keys(self.cluster.audit()))
-        assert salaries == len(self.salaries)
+        self.payroll.check()
         check_books(self.cluster, self.services, self.teller, self.folder, restarts)
 
 
@@ -234,27 +229,24 @@ def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots,
         operator.crash(H1)
         operator.install(H1, BUILD)
 
-        assert level(cluster) == 6
+        assert level(cluster) == 8
         assert cluster.keel("host", "raise-level")["level"] == 9
         operator.install(H1, BUILD)
         operator.move_all(H3)
         operator.crash(H3)
         business.pay_ten_more(old)
 
-        assert "late" not in old_kernels(cluster)
-        business.renew_kernels()
-        # The earlier release does not reconcile, so it waits for the entry that its old kernel left.
-        [entry] = [swap for swap in cluster.keel("vm", "swaps", "go")["swaps"] if swap["program"] == "ended"]
-        assert entry["unreported"]
-        cluster.keel("vm", "swaps", "go", acknowledge=entry["id"])
+        business.restart_all()
         cluster.keel("vm", "restart", "go", back=True, timeout=120)
         operator.settle()
         business.pay_ten_more(THIS_TREE)
     business.check_books(restarts=3)
 
 
-@pytest.mark.parametrize("site", ["0.2.0", "0.3.0"], indirect=True)
+@on_demand
+@pytest.mark.parametrize("site", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_an_earlier_release_is_upgraded_on_all_hosts_together(site, roots, tmp_path):
+    """The memory of Go and Python is too large to store, so test_lift.py has only a service in C."""
     cluster, old = site.cluster, site.build
     with ExitStack() as load:
         business = Business(site, roots, tmp_path, load)
@@ -271,14 +263,14 @@ def test_an_earlier_release_is_upgraded_on_all_hosts_together(site, roots, tmp_p
         site.installed[H1] = old
         operator.start(H1)
         operator.settle()
-        assert json.loads(site.keel("--json", "status"))["versions"]["level"] < 6
+        assert json.loads(site.keel("--json", "status"))["versions"]["level"] < 8
 
         # A host that stays down holds nobody up, and cannot return as it was.
         site.crash(*HOSTS)
         site.installed = dict.fromkeys((H1, H2, H3), BUILD)
         site.start(H1, H2, H3)
         assert all(site.await_start(host) for host in (H1, H2, H3))
-        assert level(cluster) == 6
+        assert level(cluster) == 8
         site.start(H4)
         assert site.processes[H4].wait(60) == 3
         site.installed[H4] = BUILD
@@ -288,25 +280,10 @@ def test_an_earlier_release_is_upgraded_on_all_hosts_together(site, roots, tmp_p
         operator.move_all(H1)
         operator.crash(H1)
 
-        business.renew_kernels()
+        assert old_kernels(cluster) >= {"go", "python"}
+        business.restart_all()
         assert cluster.keel("host", "raise-level")["level"] == 9
         operator.move_all(H2)
         operator.crash(H2)
         business.pay_ten_more(THIS_TREE)
     business.check_books(restarts=2)
-
-
-@pytest.mark.parametrize("site", ["0.1.0"], indirect=True)
-def test_a_copy_that_the_first_release_ran_holds_the_next_copy(site, tmp_path):
-    site.keel("vm", "create", "teller", "--program", site.build / "guests/settle")
-    site.keel("vm", "export", "teller", tmp_path / "export")
-    site.keel("vm", "delete", "teller")
-    site.keel("vm", "import", "first", tmp_path / "export")
-    site.keel("vm", "start", "first")
-    for host in HOSTS:
-        site.stop(host)
-    site.build = BUILD
-    site.start(*HOSTS)
-    assert all(site.await_start(host) for host in HOSTS)
-    second = site.cluster.keel("vm", "import", "second", tmp_path / "export")
-    assert "could repeat swaps 1-" in second["reason"]

@@ -3,52 +3,20 @@
 import errno
 import itertools
 import json
-import subprocess
 from collections import Counter
 from contextlib import closing, suppress
 
-import pytest
-
-from harness import BUILD, keel, wait_for
+from harness import keel, wait_for
 from harness.cluster import run
 from test_ledger import check_against_the_bank
-from upgrade.past import (BLOCKS_AT_ONCE, COMPUTATION, PAGES, Request, api_of, applied_keys, audit, make_past,
-                          pay_salaries, send)
-from upgrade.servers import (ADDRESSES, H1, H2, H3, H4, HOSTS, SERVERS, Site, erase_data, released_build,
-                             write_folders)
+from upgrade.first_release import (BLOCKS_AT_ONCE, COMPUTATION, PAGES, Request, Told, api_of, applied_keys,
+                                   audit, open_swaps, pay_salaries, send)
+from upgrade.servers import ADDRESSES, H1, H2, H3, H4, HOSTS, SERVERS
+from upgrade.stored import after, fetch, guest, released_client
 
 RUNNING = ("teller", "ledger", "bulk")
 # The system calls that order a program's changes to its disk.
 DISK_STEPS = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat,ftruncate,fallocate"
-
-
-@pytest.fixture(scope="module")
-def released():
-    return released_build("0.1.0")
-
-
-@pytest.fixture(scope="module")
-def past(released, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("released") / "prod"
-    write_folders(released / "bin/keel", directory)
-    try:
-        with Site.open(directory, released) as site:
-            made = make_past(site)
-        yield made
-    finally:
-        erase_data(directory)
-
-
-@pytest.fixture
-def site(past, tmp_path):
-    """A copy of the crashed cluster, with this build's programs and nothing running yet."""
-    subprocess.run(["cp", "-a", "--sparse=always", past.directory, tmp_path / "prod"], check=True)
-    try:
-        with Site.open(tmp_path / "prod", BUILD) as site:
-            yield site
-            assert all(process.poll() is None for process in site.processes.values()), "a server ended"
-    finally:
-        erase_data(tmp_path / "prod")
 
 
 def ask(site, vm, text):
@@ -94,8 +62,8 @@ def check_the_bank(site, past, others):
     assert not [entry for entry in entries if entry["kind"] == "resent"]
 
 
-def check_that_nothing_is_lost(site, past, released):
-    c = site.cluster
+def check_that_nothing_is_lost(site, past):
+    c, released = site.cluster, released_client("0.1.0", site.directory.parent)
     for vm in RUNNING:
         now = c.wait_until_protected(vm, timeout=120)
         assert now["id"] == past.vms[vm]["id"] and now["generation"] > past.vms[vm]["generation"]
@@ -124,10 +92,11 @@ def check_that_nothing_is_lost(site, past, released):
              "the deleted VM's last replica to go", 120)
 
 
-def test_a_released_cluster_crashes_and_goes_on_under_this_build(site, past, released):
-    c = site.cluster
+@after(open_swaps, "0.1.0")
+def test_a_released_cluster_crashes_and_goes_on_under_this_build(crashed):
+    site, c, past = crashed, crashed.cluster, Told.from_notes(crashed.notes)
     site.start_all()
-    check_that_nothing_is_lost(site, past, released)
+    check_that_nothing_is_lost(site, past)
     # The bank still has its values, and not just its log.
     assert send(site, Request("teller", "west", 10**6, "settle first-0 again")).endswith("holds by-east")
 
@@ -165,36 +134,41 @@ def test_a_released_cluster_crashes_and_goes_on_under_this_build(site, past, rel
     assert ask(site, "deleted-copy", "settle copy-1 paid") == "settled 2"
     check_the_bank(site, past, ["salary-1", "salary-2", "salary-3", "first-0", *later, "copy-1"])
 
-    # Names and replies now move from the journal to the pages after the shelf.
+    # Names and replies have moved from the journal to the pages after the shelf.
     def uses_pages():
         folder = site.directory / f"teller.{next(exports)}"
         c.keel("vm", "export", "teller", folder)
         return (folder / "state.img").stat().st_size > 256 << 20
     exports = itertools.count()
-    assert not uses_pages()
-    c.keel("host", "raise-level")
     wait_for(uses_pages, "the move to pages", 120)
+    c.keel("host", "raise-level")
     c.keel("vm", "move", "teller", to=H2 if c.vm("teller")["primary"] == H1 else H1)
     check_replies(site, past, *RUNNING)
     check_replies(site, past, "deleted", named="deleted-copy")
     check_that_west_cannot_use_easts_name(site, past, "teller")
 
 
-def test_a_released_bench_history_keeps_its_figures(released, tmp_path):
-    workload, history = tmp_path / "small.toml", tmp_path / "history"
+def run_bench(released, folder):
+    workload = folder / "small.toml"
     workload.write_text("warmup_s = 0\nduration_s = 2\ndrain_s = 120\n[[class]]\nname = 'teller'\ncount = 2\n"
                         "memory_mib = 16\ninstructions = { per_s = 10, bytes = [100, 100], keys = 50 }")
-    then = json.loads(run(released / "bin/keel", "--json", "bench", workload, "--dir", tmp_path,
-                          "--history", history))
-    now = keel("check", history)
+    report = run(released / "bin/keel", "--json", "bench", workload, "--dir", folder, "--history",
+                 folder / "history")
+    (folder / "report.json").write_text(report)
+
+
+def test_a_released_bench_history_keeps_its_figures(tmp_path):
+    fetch("bench", "0.1.0", run_bench, tmp_path)
+    then, now = json.loads((tmp_path / "report.json").read_text()), keel("check", tmp_path / "history")
     assert then["instructions"] > 10 and {key: now[key] for key in then} == then
 
 
-def test_a_guest_that_the_released_runner_stopped_goes_on_computing(site):
-    c = site.cluster
+@after(open_swaps, "0.1.0")
+def test_a_guest_that_the_released_runner_stopped_goes_on_computing(crashed, tmp_path):
+    site, c = crashed, crashed.cluster
     site.start_all()
     c.keel("vm", "start", "sums", timeout=120)
-    native = run(BUILD / "guests/compute", *COMPUTATION, timeout=300)
+    native = run(guest(tmp_path, "compute"), *COMPUTATION, timeout=300)
     wait_for(lambda: c.call("GET", "/v1/vms/sums/console").body, "the result", 300)
     assert c.call("GET", "/v1/vms/sums/console").body.decode().strip() == native.strip()
 
@@ -246,8 +220,24 @@ def crash_while_the_vms_resume(site):
         site.crash(*SERVERS)
 
 
-def test_crashes_during_the_first_start_lose_nothing(site, past, released):
+@after(open_swaps, "0.1.0")
+def test_crashes_during_the_first_start_lose_nothing(crashed):
+    site, past = crashed, Told.from_notes(crashed.notes)
     crash_while_opening_the_disks(site)
     crash_while_the_vms_resume(site)
     site.start_all()
-    check_that_nothing_is_lost(site, past, released)
+    check_that_nothing_is_lost(site, past)
+
+
+def running_copy(site, folder):
+    site.keel("vm", "create", "teller", "--program", guest(folder, "settle", site.build))
+    site.keel("vm", "export", "teller", folder / "export")
+    site.keel("vm", "delete", "teller")
+    site.keel("vm", "import", "first", folder / "export")
+    site.keel("vm", "start", "first")
+
+
+@after(running_copy, "0.1.0")
+def test_a_copy_that_the_first_release_ran_holds_the_next_copy(lifted, tmp_path):
+    second = lifted.cluster.keel("vm", "import", "second", tmp_path / "export")
+    assert "could repeat swaps 1-" in second["reason"]

@@ -1,4 +1,4 @@
-"""Gives a cluster of the released programs a past, and notes what its users were told."""
+"""Gives a cluster of 0.1.0 a past, and notes what its users were told."""
 
 import base64
 import json
@@ -10,12 +10,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from harness import BUILD, wait_for
+from harness import wait_for
 from harness.api import Api, tls_context
 from harness.cluster import Json
 from upgrade.servers import ADDRESSES, H1, H2, H3, H4, HOSTS, Site
+from upgrade.stored import guest
 
-PAGES = 16384  # That `bulk` fills, in its memory and on its disk.
+PAGES = 1024  # That `bulk` writes, in its memory and on its disk.
+FULL_PAGES = 4  # The others get only a word, since these bytes do not compress.
 BLOCKS_AT_ONCE = 256
 COMPUTATION = ["mixed", "2000000"]  # Several seconds of malloc, mmap, exceptions and floating point.
 
@@ -28,14 +30,21 @@ class Request(NamedTuple):
 
 
 @dataclass
-class Past:
-    directory: Path
+class Told:
     replies: dict[Request, str] = field(default_factory=dict)  # That clients were given.
     open: dict[Request, str] = field(default_factory=dict)  # The replies that they are still owed.
     salaries: dict[str, str | None] = field(default_factory=dict)
     digests: dict[str, str] = field(default_factory=dict)  # Of `bulk`.
     vms: dict[str, Json] = field(default_factory=dict)
     audit: list[Json] = field(default_factory=list)
+
+    def as_notes(self) -> Json:
+        return vars(self) | {"replies": list(self.replies.items()), "open": list(self.open.items())}
+
+    @classmethod
+    def from_notes(cls, notes: Json) -> "Told":
+        return cls(**notes | {key: {Request(*request): reply for request, reply in notes[key]}
+                              for key in ("replies", "open")})
 
 
 def api_of(site: Site, client: str, patience: float) -> Api:
@@ -51,11 +60,11 @@ def send(site: Site, request: Request, patience: float = 10, timeout: float = 90
     return response.body.decode()
 
 
-def pay_salaries(site: Site, released: Path, *keys: str, timeout: float = 90) -> dict[str, str | None]:
+def pay_salaries(site: Site, packages: Path, *keys: str, timeout: float = 90) -> dict[str, str | None]:
     folder = site.directory / "clients/payroll"
-    command = [sys.executable, Path(__file__).with_name("payroll.py"), folder / "profile.toml",
+    command = [sys.executable, "-B", Path(__file__).with_name("payroll.py"), folder / "profile.toml",
                folder / "journal", str(timeout), *keys]
-    environment = os.environ | {"PYTHONPATH": str(released / "python")}
+    environment = os.environ | {"PYTHONPATH": str(packages)}
     return dict(json.loads(subprocess.check_output(list(map(str, command)), env=environment)))
 
 
@@ -73,10 +82,11 @@ def applied_keys(entries: list[Json]) -> list[str]:
 
 
 class Builder:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, folder: Path) -> None:
         self.site = site
+        self.folder = folder
         self.cluster = site.cluster
-        self.past = Past(site.directory)
+        self.past = Told()
 
     def request(self, vm: str, client: str, text: str) -> Request:
         return Request(vm, client, next(self.cluster.numbers), text)
@@ -86,9 +96,9 @@ class Builder:
         self.past.replies[request] = send(self.site, request)
         return self.past.replies[request]
 
-    def create(self, vm: str, guest: str, hosts: list[str], memory: int = 16, disk: int = 0) -> None:
-        self.site.keel("vm", "create", vm, "--program", self.site.build / "guests" / guest, "--hosts",
-                       ",".join(hosts), "--memory", memory, "--disk", disk, "--timeout", 120)
+    def create(self, vm: str, program: str, hosts: list[str], memory: int = 16, disk: int = 0) -> None:
+        self.site.keel("vm", "create", vm, "--program", guest(self.folder, program, self.site.build),
+                       "--hosts", ",".join(hosts), "--memory", memory, "--disk", disk, "--timeout", 120)
 
     def create_vms(self) -> None:
         for client in ("east", "west", "payroll"):
@@ -107,11 +117,12 @@ class Builder:
 
     def fill_bulk(self) -> None:
         """Block N gets page N. Memory then changes, so that a page cannot pass for its block."""
-        self.ask("bulk", "east", f"scribble 0 {PAGES} 1 4096 1")
+        self.ask("bulk", "east", f"scribble 0 {PAGES} 1 8 1")
+        self.ask("bulk", "east", f"scribble 0 {PAGES} {PAGES // FULL_PAGES} 4096 1")
         self.past.digests["disk"] = self.ask("bulk", "east", f"digest 0 {PAGES}")
         for first in range(0, PAGES, BLOCKS_AT_ONCE):
             assert self.ask("bulk", "east", f"write {first} {first} {BLOCKS_AT_ONCE}") == "0"
-        self.change_bulk("exported", f"scribble 0 {PAGES} 2 4096 2")
+        self.change_bulk("exported", f"scribble 0 {PAGES} 2 8 2")
         self.site.keel("vm", "export", "bulk", self.site.directory / "bulk.export")
 
     def change_bulk(self, digest: str, request: str) -> None:
@@ -129,9 +140,9 @@ class Builder:
         self.site.keel("vm", "delete", "deleted")
 
     def stop_in_the_middle_of_a_computation(self) -> None:
-        self.site.keel("vm", "create", "sums", "--program", BUILD / "guests/compute", "--hosts",
+        self.site.keel("vm", "create", "sums", "--program", guest(self.folder, "compute"), "--hosts",
                        f"{H1},{H2},{H3}", "--memory", 32, "--timeout", 120, "--", *COMPUTATION)
-        self.cluster.wait_for_vm("sums", lambda now: now["committed"] > 10)
+        self.cluster.wait_for_vm("sums", lambda now: now["committed"] > 2)
         self.site.keel("vm", "stop", "sums")
         assert not self.cluster.call("GET", "/v1/vms/sums/console").body, "it has finished already"
 
@@ -181,16 +192,16 @@ class Builder:
         issued = self.cluster.vm("teller")["swaps_issued"]
 
         def taken() -> bool:
-            self.past.salaries |= pay_salaries(self.site, self.site.build, "salary-2", timeout=0.5)
+            packages = self.site.build / "python"
+            self.past.salaries |= pay_salaries(self.site, packages, "salary-2", timeout=0.5)
             return bool(self.cluster.vm("teller")["swaps_issued"] > issued)
         wait_for(taken, "the salary's swap")
         self.await_commit("teller")
 
 
-def make_past(site: Site) -> Past:
-    builder = Builder(site)
+def open_swaps(site: Site, folder: Path) -> Json:
+    builder = Builder(site, folder)
     past = builder.past
-    site.start_all()
     builder.create_vms()
     builder.trade("first")
     site.keel("vm", "move", "teller", "--to", H1)
@@ -198,11 +209,11 @@ def make_past(site: Site) -> Past:
     builder.stop_in_the_middle_of_a_computation()
     builder.stop_one_and_delete_another()
     builder.trade("second")  # H4's replica of `teller` lacks these.
-    past.salaries = pay_salaries(site, site.build, "salary-1")
+    past.salaries = pay_salaries(site, site.build / "python", "salary-1")
     builder.crash_the_bank_before_it_answers()
     builder.leave_swaps_open("unsent")
     builder.open_a_salary()
     past.vms |= {vm: site.cluster.vm(vm) for vm in ("teller", "ledger", "bulk", "stopped")}
     # The crash comes while these patches are in the hosts' logs, and not yet in their images.
-    builder.change_bulk("memory", f"scribble 0 {PAGES} 3 64 3")
-    return past
+    builder.change_bulk("memory", f"scribble 0 {PAGES} 3 16 3")
+    return past.as_notes()
