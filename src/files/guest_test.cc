@@ -211,6 +211,11 @@ TEST_P(Processes, EachKeepsItsOwnMemory) {
   EXPECT_EQ(expect_as_on_linux("busy-forks"), 0);
 }
 
+TEST_P(Processes, TheyShareSystemVSegments) {
+  EXPECT_EQ(expect_as_on_linux("segments"), 0);
+  EXPECT_EQ(expect_as_on_linux("file-ranges"), 0);
+}
+
 // Small epochs end in the middle of forks and of exchanges of pages.
 TEST_P(Processes, TheyGoOnFromAnyCheckpoint) {
   prepare({.guest = "native", .arguments = {"random-forks", "7"}, .memory = 128 * MiB}, true);

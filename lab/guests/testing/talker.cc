@@ -1,10 +1,11 @@
 // An ordinary program that uses TCP, for the tests of connections that leave a VM.
 //
-//   talker serve PORT                 Each client's first byte chooses: `e` echoes, `s` sinks and then gives
-//   the
-//                                     count, and `z` sends zeros for ever.
-//   talker pay HOST PORT              Sends numbered lines, each once the last is answered. It never
-//   reconnects. talker end HOST PORT BYTES STEP...  Connects, and then takes the steps in order:
+//   talker serve PORT
+//     Each client's first byte chooses: `e` echoes, `s` sinks and gives the count, and `r` sends noise.
+//   talker pay HOST PORT
+//     Sends numbered lines, each once the last is answered. It never reconnects.
+//   talker end HOST PORT BYTES STEP...
+//     Connects, and then takes the steps in order:
 //     term    waits for SIGTERM           write   writes so many bytes, each its position modulo 251
 //     peek    waits for a byte to read    close   closes the socket
 //     read    reads until the end         linger  closes it, and waits for the peer
@@ -66,13 +67,22 @@ int dial(const char* host, const char* port) {
   return made;
 }
 
+// No two pieces are alike, so that no checkpoint can leave any out.
+void send_noise(int client) {
+  std::vector<uint64_t> words(kPiece / sizeof(uint64_t));
+  uint64_t count = 0;
+  do {
+    for (uint64_t& word : words) word = ++count * 0x9e3779b97f4a7c15;
+  } while (write_all(client, {reinterpret_cast<const char*>(words.data()), kPiece}));
+}
+
 void serve_one(int client) {
   send_at_once(client);
   char service = 0;
   std::string bytes(kPiece, '\0');
   size_t total = 0;
   ssize_t count = read(client, &service, 1);
-  while (service == 'z' && write_all(client, bytes)) continue;
+  if (service == 'r') send_noise(client);
   while (count > 0 && (count = read(client, bytes.data(), bytes.size())) > 0) {
     total += count;
     if (service == 'e' && !write_all(client, std::string_view(bytes).substr(0, count))) break;
