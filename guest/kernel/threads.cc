@@ -95,7 +95,7 @@ void on_fault(Thread& thread) {
 // False if the thread is blocked, or has exited.
 bool run_once(Thread& thread) {
   thread.turn.limits = {.deadline = std::min(next_timer(), ready.empty() ? kNever : turn_ends),
-                        .stop_for_input = wants_input(),
+                        .stop_for_input = packets_end_turns ? wants_input() : wants_events(),
                         .may_wait = ready.empty()};
   switch (static_cast<Stop>(call_runner(KernelCall::run_thread, &thread.turn))) {
     case Stop::deadline:

@@ -78,6 +78,7 @@ bool has_ready_thread();
 // Set by a kernel that has a network. Both are called between system calls, and must not throw.
 inline void (*packet_watcher)() = nullptr;  // There may be packets.
 inline void (*before_idling)() = [] {};     // No thread is ready, though this may wake one.
+inline bool packets_end_turns = true;       // Otherwise they wait until no thread is ready.
 
 [[noreturn]] void run_threads();
 

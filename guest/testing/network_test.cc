@@ -96,6 +96,7 @@ class GuestNetwork : public testing::Test, Network::Device {
   template <class T>
   void set_option(int level, int name, T value) {
     socket->options[{level, name}].assign(reinterpret_cast<const char*>(&value), sizeof value);
+    socket->note_new_option();
   }
 
   Time now{1h};

@@ -139,7 +139,7 @@ std::optional<int64_t> Socket::linger_at_close() {
 }
 
 void Socket::note_new_option() {
-  if (peer_ != nullptr && peer_->server != nullptr) peer_->changed.wake(0);
+  if (peer_ != nullptr && peer_->server != nullptr) peer_->server->note_new_option();
 }
 
 void Socket::stop_listening() {

@@ -42,6 +42,7 @@ class SocketServer {
   virtual int64_t take(std::string_view bytes) = 0;
   virtual bool has_room() const = 0;         // When this becomes true, call `wake_writer`.
   virtual void note_read(size_t count) = 0;  // The program has read so many more bytes. It must not throw.
+  virtual void note_new_option() {}
   virtual bool has_passed_on_all() { return true; }  // When this becomes true, call `wake_writer`.
 
  protected:

@@ -23,6 +23,7 @@ class DaemonLink {
     size_t swaps = 0;
     size_t replies = 0;
     size_t packets = 0;
+    size_t packets_taken = 0;
     size_t output_bytes = 0;  // Of the swaps, replies and packets.
     size_t console_bytes = 0;
     bool switching = false;
@@ -56,7 +57,10 @@ class DaemonLink {
   std::optional<Frame> peek_input();
   void pop_input() { inputs_.pop(); }
   std::optional<Frame> peek_packet() { return packets_.peek(); }
-  void pop_packet() { packets_.pop(); }
+  void pop_packet() {
+    packets_.pop();
+    ++uncut_.packets_taken;
+  }
   void show(const Vitals& vitals, const OwingFrame& owing);
 
   // These wait while the ring is full.

@@ -51,8 +51,9 @@ bool Scheduler::count_answers() {
 }
 
 // An output does not wait for a single other input, which may be the start of a long job. A service's does,
-// since its cuts cost as much as its requests.
+// since its cuts cost as much as its requests. Nothing shows which packets have been answered.
 bool Scheduler::serving() const {
+  if (guest_.link.uncut().packets_taken > 1 || guest_.inputs.has(kPackets)) return true;
   const size_t least = guest_.link.uncut().output_bytes == 0 || is_service() ? 1 : 2;
   return unanswered_ >= least || (unanswered_ + 1 == least && guest_.inputs.has(kAnyEvent));
 }

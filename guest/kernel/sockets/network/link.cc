@@ -155,8 +155,7 @@ bool Link::follow_program() {
     return false;
   }
   if (end_.peer_has_finished() && connection_->can_write()) connection_->shut_down();
-  if (const tcp::Options options = options_of(*programs_end_.lock()); options != options_)
-    connection_->set_options(options_ = options);
+  if (std::exchange(has_new_options_, false)) connection_->set_options(options_of(*programs_end_.lock()));
   return true;
 }
 

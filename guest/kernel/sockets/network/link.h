@@ -51,6 +51,10 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
     int64_t take(std::string_view bytes) override { return link_->take_written(bytes); }
     bool has_room() const override { return link_->has_room(); }
     void note_read(size_t count) override { link_->note_read(count); }
+    void note_new_option() override {
+      link_->has_new_options_ = true;
+      link_->changed();
+    }
     bool has_passed_on_all() override { return link_->has_passed_on_all(); }
 
     Link* link_;
@@ -71,7 +75,7 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   End end_{this};
   Watch watch_;
   std::weak_ptr<Socket> programs_end_;
-  tcp::Options options_;
+  bool has_new_options_ = true;
 
   // A window can be larger than a socket, so what does not fit waits here.
   ByteQueue waiting_;

@@ -1,5 +1,6 @@
 #include "kernel/sockets/network/outside.h"
 
+#include <malloc.h>
 #include <sys/syscall.h>
 
 #include "kernel/clocks.h"
@@ -14,8 +15,12 @@ namespace {
 namespace notes = network::guest_notes;
 using vm::KernelCall;
 
-constexpr int64_t kFlushAfter = 200 * kMicrosecond;
-constexpr size_t kMostAtOnce = 1024;              // Packets. Then timers have their turn.
+// While the program stays busy, the time between flushes doubles from the first of these to the second.
+constexpr int64_t kFirstFlushAfter = 200 * kMicrosecond;
+constexpr int64_t kLatestFlushAfter = 1600 * kMicrosecond;
+// Then the program has its turn. Bytes that it reads at once use the same few pages again and again, while
+// those that wait in its socket must all be in a checkpoint.
+constexpr size_t kMostBytesAtOnce = 128 * KiB;
 constexpr size_t kShareForBuffers = 8;            // Of the VM's memory.
 constexpr uint32_t kFirstOfTunnels = 0xf0000000;  // See protocol/network/ipv4.h.
 
@@ -40,6 +45,8 @@ tcp::Settings make_settings() {
   tcp::Settings settings{.unrouted_from = kFirstOfTunnels};
   forward(SYS_getrandom, &settings.secret, sizeof settings.secret, 0);
   settings.budget = std::min<size_t>(settings.budget, keel_memory_size() / kShareForBuffers);
+  // Buffers come and go with every burst, and a page that has been given back costs a fault and a clearing.
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min(settings.budget / 2, settings.send_buffer)));
   return settings;
 }
 
@@ -52,11 +59,14 @@ class Adapter final : Network::Device {
     is_flush_due_ = true;  // So that the flush's own work sets no timer.
     const int64_t deadline = deadline_of(network.flush(time_now()));
     is_flush_due_ = false;
+    packets_end_turns = true;
+    flush_after_ = std::min(2 * flush_after_, kLatestFlushAfter);
     timer_.set(deadline);
     return deadline;
   }
-  void flush_if_due() {
+  void prepare_to_idle() {
     if (is_flush_due_) flush();
+    flush_after_ = kFirstFlushAfter;
   }
 
   Network network;
@@ -70,7 +80,9 @@ class Adapter final : Network::Device {
     call_runner(KernelCall::send_packet, spans.data(), end - spans.begin());
   }
   void flush_soon() override {
-    if (!std::exchange(is_flush_due_, true)) timer_.set(std::min(timer_.deadline(), now() + kFlushAfter));
+    if (std::exchange(is_flush_due_, true)) return;
+    timer_.set(std::min(timer_.deadline(), now() + flush_after_));
+    packets_end_turns = false;
   }
   void ended(const tcp::Ends& ends) override {
     tell_holder(
@@ -86,6 +98,7 @@ class Adapter final : Network::Device {
 
   Timer timer_{[this] { flush(); }};
   bool is_flush_due_ = false;
+  int64_t flush_after_ = kFirstFlushAfter;
 };
 
 uint32_t own_address = 0;
@@ -112,18 +125,18 @@ void take(std::string_view record, Time time) try {
 } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): any record may be lost.
 }
 
-// False if there is none.
-bool take_one(Time time) {
+// Gives its size, or 0 if there is none.
+size_t take_one(Time time) {
   std::array<char, sizeof(notes::Resumed)> small;
   const std::span<char> room = adapter != nullptr ? std::span<char>(adapter->record) : small;
   const int64_t size = call_runner(KernelCall::take_packet, room.data(), room.size());
   if (size > 0) take({room.data(), static_cast<size_t>(size)}, time);
-  return size > 0;
+  return std::max<int64_t>(size, 0);
 }
 
 void take_packets() {
   const Time time = time_now();
-  for (size_t count = 0; count < kMostAtOnce && take_one(time);) ++count;
+  for (size_t bytes = 0, size = 1; size > 0 && bytes < kMostBytesAtOnce; bytes += size) size = take_one(time);
 }
 
 // No other timer runs, and no thread, so nothing of the program's can happen any more.
@@ -155,7 +168,7 @@ void drain() {
 void start() {
   packet_watcher = take_packets;
   before_idling = [] {
-    if (adapter != nullptr) adapter->flush_if_due();
+    if (adapter != nullptr) adapter->prepare_to_idle();
   };
   drain_connections = drain;
   take_one(time_now());
