@@ -110,21 +110,18 @@ void TestVm::resume(Duration lease) {
     pending.push_back(std::move(epoch));
     if (applying) apply_pending();
   };
-  machine = machines_->start({VmId{1},
-                              name_,
-                              sizes_,
-                              {{.next = swaps.size() + 1, .oldest_open = oldest_open_swap_}},
-                              receive,
-                              [this](Error error) { failure = std::move(error); },
-                              [this] { started = true; },
-                              report_up,
-                              trial,
-                              nullptr,
-                              terminate,
-                              kill,
-                              {},
-                              {},
-                              on_resume != nullptr});
+  machine = machines_->start({.vm = VmId{1},
+                              .name = name_,
+                              .sizes = sizes_,
+                              .outlets = {{.next = swaps.size() + 1, .oldest_open = oldest_open_swap_}},
+                              .on_epoch = receive,
+                              .on_failure = [this](Error error) { failure = std::move(error); },
+                              .on_started = [this] { started = true; },
+                              .report_up = report_up,
+                              .trial = trial,
+                              .terminate = terminate,
+                              .kill = kill,
+                              .needs_sockets = on_resume != nullptr});
   if (on_resume) on_resume();
   machine->show_inherited(inherited);
   send_pace();
