@@ -5,6 +5,7 @@ namespace {
 
 // Twice the time after which a holder marks a silent member as out.
 constexpr Seconds kMarking = 2;
+constexpr Seconds kClaiming = 0.5;
 
 bool has(const Names& names, std::string_view name) { return std::ranges::count(names, name) > 0; }
 bool active(const FaultRecord& fault, Seconds time) { return fault.at <= time && time < fault.healed; }
@@ -104,6 +105,16 @@ bool Conditions::has_quorum(const Placement& placement, Seconds time) const {
            return has_majority(placement, host, time) &&
                   (running || (reaches_lease_store(host, time) && can_take_over(placement, host, time)));
          });
+}
+
+bool Conditions::alone_on_bad_link(const Placement& placement, Seconds time) const {
+  const auto slowed = [&](const std::string& host) {
+    return std::ranges::any_of(faults_, [&](const FaultRecord& fault) {
+      return fault.kind == FaultKind::slow_net && fault.at <= time && time < fault.healed + kClaiming &&
+             has(fault.servers, host);
+    });
+  };
+  return slowed(placement.primary) && !std::ranges::all_of(placement.members, slowed);
 }
 
 bool Conditions::lost_majority(const Placement& placement, Seconds from, Seconds to) const {

@@ -57,7 +57,11 @@ void read_settings(const TomlTable& in, FaultPlan& fault, const Workload& worklo
   const auto amount = [&](std::string_view key) { return in.within<double>(key, 0, kLargest, 0); };
   switch (fault.kind) {
     case FaultKind::pause:
-      fault.only_daemon = in.has("only") && in.one_of("only", {"daemon"}) == 0;
+      fault.only_daemon = in.has("only");
+      fault.only_core = fault.only_daemon && in.one_of("only", {"daemon", "core"}) == 1;
+      fault.awake = in.within<double>("awake", 0, 1, 0);
+      if (fault.awake > 0 && (!fault.only_daemon || fault.only_core))
+        in.reject("awake", "needs only = \"daemon\"");
       break;
     case FaultKind::partition:
       if (in.has("from")) fault.from = read_target(in, "from", false, workload);

@@ -18,6 +18,8 @@ cluster::Fault as_fault(const FaultPlan& plan, const Names& servers, const std::
                         std::optional<cluster::SnapshotId> restore) {
   switch (plan.kind) {
     case FaultKind::pause:
+      if (plan.only_core || plan.awake > 0)
+        return cluster::Pause{servers, true, cluster::Hindrance{plan.awake, plan.only_core}};
       return cluster::Pause{servers, plan.only_daemon};
     case FaultKind::partition:
       return cluster::Partition{sides, plan.one_way};

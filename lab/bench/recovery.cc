@@ -67,7 +67,8 @@ class Measurer {
   void add_failover(VmIndex vm, const Failover& failover) {
     ++recovery_.failovers;
     failovers_[vm].push_back(failover);
-    if (conditions_.lost_majority(failover.before, failover.first_claim - kAftermath, failover.first_claim))
+    if (conditions_.lost_majority(failover.before, failover.first_claim - kAftermath, failover.first_claim) ||
+        conditions_.alone_on_bad_link(failover.before, failover.first_claim))
       return;
     ++recovery_.needless_failovers;
     findings_.describe("needless failover", history_.vms[vm].label,
@@ -80,6 +81,8 @@ class Measurer {
     for (VmIndex vm = 0; vm < history_.vms.size(); ++vm) {
       if (!touches(fault, placements_.at(vm, fault.at))) continue;
       measure_protection(fault, vm);
+      Seconds& silence = recovery_.blows.back().silence;
+      silence = std::max(silence, longest_silence(vm, fault.at, fault.healed));
       const Seconds applied = first_applied(vm, fault.sure);
       if (applied == kNever) continue;
       const Seconds start = quorum_since(vm, fault.at, applied);
@@ -115,6 +118,25 @@ class Measurer {
     // A VM with its window full sends nothing new until it is back.
     const bool waiting = !all.empty() && all.back().sent == kNever;
     return applied == kNever && waiting ? history_.end : applied;
+  }
+
+  // The longest that the bank decided nothing for the VM, while an instruction of this time waited. A host
+  // that half works may let one through, and then none for seconds.
+  Seconds longest_silence(VmIndex vm, Seconds from, Seconds to) const {
+    const std::vector<Sent>& all = history_.vms[vm].instructions;
+    std::vector<std::pair<Seconds, Seconds>> waits;  // When each ended, and when it began.
+    for (size_t id = 0; id < all.size(); ++id) {
+      waits.emplace_back(std::min(decided_[vm][id].first, history_.end), all[id].scheduled);
+    }
+    std::ranges::sort(waits);
+    Seconds longest = 0;
+    Seconds oldest = kNever;
+    for (size_t at = waits.size(); at-- > 0;) {
+      const auto [decided, scheduled] = waits[at];
+      if (scheduled >= from && scheduled < to) oldest = std::min(oldest, scheduled);
+      longest = std::max(longest, decided - std::max(oldest, at > 0 ? waits[at - 1].first : from));
+    }
+    return longest;
   }
 
   // Whether the bank decided nothing for the VM for longer than the promise allows, before `to`.

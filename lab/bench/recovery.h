@@ -14,6 +14,7 @@ struct Blow {
   const FaultRecord* fault = nullptr;  // In the history.
   std::vector<Seconds> primary_outages;
   Seconds reprotection = 0;
+  Seconds silence = 0;  // The longest, of any VM with a replica on its hosts.
 };
 
 struct Recovery {

@@ -75,7 +75,10 @@ void add_overload(Report& report, const Overload& overload) {
 }
 
 void add_recovery(Report& report, const Recovery& recovery) {
+  std::vector<Seconds> silences(recovery.blows.size());
+  std::ranges::transform(recovery.blows, silences.begin(), &Blow::silence);
   report["outage_s"] = worst(recovery.outages);
+  report["silence_s"] = worst(silences);
   report["backlog_s"] = worst(recovery.backlogs);
   report["move_outage_s"] = worst(recovery.move_gaps);
   report["drain_outage_s"] = worst(recovery.drain_gaps);
@@ -104,12 +107,13 @@ Report undisturbed_p99_ms(const Latencies& latencies, Seconds from, Seconds to) 
 
 Report by_fault(const Recovery& recovery, const Latencies& latencies) {
   Report list = Report::array();
-  for (const auto& [fault, outages, reprotection] : recovery.blows) {
+  for (const auto& [fault, outages, reprotection, silence] : recovery.blows) {
     const Seconds over = fault->at + kDuringAFault;
     list.push_back({{"at_s", rounded(fault->at)},
                     {"kind", to_string(fault->kind)},
                     {"servers", fault->servers},
                     {"failover_s", spread(outages)},
+                    {"silence_s", rounded(silence)},
                     {"reprotect_s", rounded(reprotection)},
                     {"p99_before_ms", undisturbed_p99_ms(latencies, fault->at - kAroundAFault, fault->at)},
                     {"p99_during_ms", undisturbed_p99_ms(latencies, fault->at, over)},

@@ -13,7 +13,7 @@ inline constexpr auto kHoldKeys = std::to_array<std::string_view>({
     "p50_ms", "p99_ms", "p999_ms", "class_p99_ms", "all_p50_ms", "all_p99_ms", "reply_p50_ms", "reply_p99_ms",
     "burst_p99_ms", "neighbour_p99_ms", "burst_s", "after_burst_ms",
     "outage_s", "backlog_s", "move_outage_s", "drain_outage_s", "longest_drain_s", "reprotect_s",
-    "goodput_kept", "after_backlog_p99_ms",
+    "silence_s", "goodput_kept", "after_backlog_p99_ms",
     "failovers", "needless_failovers", "lease_requests",
     "background_done", "cpu_cores", "cpu_us_per_block", "checkpoints_per_s",
     "net_bytes", "disk_bytes", "written_per_sent", "overhead_mib_per_vm",

@@ -130,6 +130,8 @@ struct FaultPlan {
       false;  // The lease store is restored or emptied by etcd's own commands, not through its files.
   bool one_way = false;
   bool only_daemon = false;
+  bool only_core = false;
+  double awake = 0;
   Seconds age = 0;
   double delay_ms = 0;
   double jitter_ms = 0;

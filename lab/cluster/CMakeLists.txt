@@ -6,8 +6,8 @@ set_target_properties(keel-slow-disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJE
 
 keel_library(keel_cluster
   SOURCES
-    effects.cc host_disk.cc local_cluster.cc local_disks.cc local_plan.cc local_server.cc mirror.cc network_faults.cc
-    private_network.cc process.cc relay.cc supervisor.cc supervisor_requests.cc usage.cc
+    effects.cc hobble.cc host_disk.cc local_cluster.cc local_disks.cc local_plan.cc local_server.cc mirror.cc
+    network_faults.cc private_network.cc process.cc relay.cc supervisor.cc supervisor_requests.cc usage.cc
   DEPS keel_etcd keel_setup keel_storage)
 add_dependencies(keel_cluster keel-slow-disk)
 

@@ -59,6 +59,7 @@ void Effects::add(const Fault& fault) {
                    },
                    [&](const Kill&) { server.killed = true; },
                    [&](const Pause& pause) {
+                     if (pause.partly) return void(server.hindrance = pause.partly);
                      server.freeze =
                          std::max(server.freeze, pause.only_daemon ? Freeze::daemon : Freeze::all);
                    },

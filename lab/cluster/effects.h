@@ -27,6 +27,7 @@ struct ServerEffects {
   LinkEffects link;
   std::optional<double> disk_mib_per_s;
   bool lingers = false;  // See Crash.
+  std::optional<Hindrance> hindrance;
 };
 
 // Nothing that a server in `from` sends reaches one in `to`.

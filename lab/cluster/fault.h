@@ -40,10 +40,19 @@ struct Kill {
   Names targets;
 };
 
+// What is left of a daemon that is only partly paused.
+struct Hindrance {
+  double awake = 0;    // The share of each tenth of a second in which it runs.
+  bool hangs = false;  // Instead, its main thread stops for good, and the others run on.
+
+  bool operator==(const Hindrance&) const = default;
+};
+
 // Freezes the targets. Their sockets stay open.
 struct Pause {
   Names targets;
   bool only_daemon = false;  // A host's guests are left running.
+  std::optional<Hindrance> partly;
 };
 
 // Cuts each group from the other groups. Whatever no group names, such as clients, is not affected.

@@ -77,6 +77,7 @@ void drop_memory(const fs::path& folder) {
 }
 
 LocalServer::~LocalServer() {
+  hobble_.reset();
   process_.reset();
   drop_memory(server_.data.parent_path());
 }
@@ -89,6 +90,7 @@ void LocalServer::halt(const ServerEffects& effects) {
   Freeze wanted = effects.crashed ? Freeze::all : effects.freeze;
   if (effects.killed) wanted = std::max(wanted, Freeze::daemon);
   if (down_ || wanted <= freeze_) return;
+  hobble_.reset();
   if (wanted == Freeze::all) {
     process_->signal_group(SIGSTOP);
   } else {
@@ -102,10 +104,12 @@ Result<> LocalServer::settle(const ServerEffects& effects) {
   if (effects.killed || (down_ && effects.freeze != Freeze::none)) return stop(false);
   if (down_) KEEL_TRY(start());
   thaw(effects.freeze);
+  KEEL_TRY(hinder(freeze_ == Freeze::none ? effects.hindrance : std::nullopt));
   return set_disk_rate(effects.disk_mib_per_s);
 }
 
 Result<> LocalServer::stop(bool machine, bool lingers) {
+  hobble_.reset();
   if (lingers && !down_) down_ = off_ = lingering_ = true;
   if (!lingers) clear_away();
   if (!down_) {
@@ -157,6 +161,12 @@ void LocalServer::thaw(Freeze wanted) {
     for (pid_t runner : process_->children()) kill(runner, SIGCONT);
   }
   freeze_ = wanted;
+}
+
+Result<> LocalServer::hinder(std::optional<Hindrance> hindrance) {
+  if (hobble_ && hobble_->hindrance != hindrance) hobble_.reset();
+  if (hobble_ || !hindrance || process_->exited()) return {};
+  return Hobble::start(*process_, *hindrance).map([this](auto&& started) { hobble_ = std::move(started); });
 }
 
 Result<> LocalServer::set_disk_rate(std::optional<double> mib_per_s) {

@@ -3,6 +3,7 @@
 
 #include "cluster/disk_queue.h"
 #include "cluster/effects.h"
+#include "cluster/hobble.h"
 #include "cluster/local_cluster.h"
 #include "cluster/process.h"
 #include "cluster/trash.h"
@@ -50,6 +51,7 @@ class LocalServer {
   Result<> start();
   Result<> stop(bool machine, bool lingers = false);
   void thaw(Freeze wanted);
+  Result<> hinder(std::optional<Hindrance> hindrance);
   Result<> set_disk_rate(std::optional<double> mib_per_s);
   Result<> delay_syncs(double mib_per_s);
 
@@ -58,6 +60,7 @@ class LocalServer {
   std::unique_ptr<DiskQueue, DiskQueue::Unmap> disk_queue_;
   std::unique_ptr<Process> process_;  // Kept after a crash, since waiting for a large process to go is slow.
   std::unique_ptr<Process> tracer_;
+  std::unique_ptr<Hobble> hobble_;
   size_t logged_before_ = 0;  // The length of the log at the last start.
   bool down_ = true;
   bool off_ = true;  // The whole machine is down.
