@@ -88,6 +88,9 @@ void EtcdClient::review_after(uint64_t id, Duration patience) {
 
 void EtcdClient::on_serving(size_t member, uint64_t term, Duration took) {
   term_ = std::max(term_, term);
+  // Where the members are far apart the leader answers first, and going through another costs a round trip
+  // more.
+  if (took > kLeastPatience && lookout_.answered_alone(member)) preferred_ = member;
   for (auto& [id, pending] : pending_) {
     if (!pending.overdue) continue;
     // What was passed to an earlier leader may be lost, and its member would not say so for seconds.
@@ -132,7 +135,8 @@ void EtcdClient::answered(uint64_t id, size_t attempt, const Result<std::string>
   Pending& pending = pending_.at(id);
   etcd::TxnResponse response;
   if (answer && response.ParseFromString(*answer) && matches(response, pending.request)) {
-    preferred_ = pending.attempts[attempt].first;
+    // The preferred member may have changed since the first attempt.
+    if (attempt > 0) preferred_ = pending.attempts[attempt].first;
     term_ = response.header().raft_term();  // A restored store has an earlier one.
     return finish(id, std::move(response));
   }

@@ -1,6 +1,8 @@
 #include "etcd/etcd_lease_store.h"
 
 #include <list>
+#include <map>
+#include <ranges>
 #include <set>
 
 #include "etcd/etcd_client.h"
@@ -39,6 +41,12 @@ class BatchingStore final : public EtcdLeaseStore {
 
   void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                std::optional<std::string> value, Callback<Swapped> done) override {
+    swap_and_read(std::move(conditions), std::move(key), expected, std::move(value), {}, std::move(done));
+  }
+
+  void swap_and_read(std::vector<Entry> conditions, std::string key, Revision expected,
+                     std::optional<std::string> value, const std::vector<std::string>& keys,
+                     Callback<Swapped> done) override {
     etcd::RequestOp operation;
     etcd::TxnRequest& txn = *operation.mutable_request_txn();
     require_revision(txn, key, expected);
@@ -47,13 +55,16 @@ class BatchingStore final : public EtcdLeaseStore {
       require_value(txn, other.key, other.value.empty() ? std::nullopt : std::optional(other.value));
     value ? set_put(txn.add_success(), key, *value) : set_delete(txn.add_success(), key);
     set_get(txn.add_failure(), key);
-    enqueue(key, std::move(operation), [key, value, done = std::move(done)](const Result<Answer>& answer) {
-      done(answer.map([&](const Answer& got) {
-        const etcd::TxnResponse& response = got.response->response_txn();
-        if (!response.succeeded()) return Swapped{false, entry_in(found_at(response, 0), key)};
-        return Swapped{true, value ? Entry{key, *value, got.revision} : Entry{key}};
-      }));
-    });
+    enqueue(
+        key, std::move(operation),
+        [key, value, done = std::move(done)](const Result<Answer>& answer) {
+          done(answer.map([&](const Answer& got) {
+            const etcd::TxnResponse& response = got.response->response_txn();
+            if (!response.succeeded()) return Swapped{false, entry_in(found_at(response, 0), key), got.read};
+            return Swapped{true, value ? Entry{key, *value, got.revision} : Entry{key}, got.read};
+          }));
+        },
+        keys);
   }
 
   void list(std::string prefix, Callback<std::vector<Entry>> done) override {
@@ -74,6 +85,7 @@ class BatchingStore final : public EtcdLeaseStore {
   struct Answer {
     const etcd::ResponseOp* response = nullptr;
     Revision revision = 0;
+    std::vector<Entry> read;
   };
   using Take = std::function<void(const Result<Answer>&)>;
 
@@ -82,7 +94,12 @@ class BatchingStore final : public EtcdLeaseStore {
     etcd::RequestOp operation;
     Take take;
     Time made_at;
+    std::vector<std::string> then_reads;
+    // The places of all these in the batch's transaction.
+    int place = 0;
+    std::vector<int> places_of_reads;
   };
+  using Batch = std::list<Call>;
 
   std::atomic<uint64_t>* counter_for(const std::set<std::string>& keys) {
     const auto key = keys.lower_bound(std::string(kVmKeyPrefix));
@@ -98,68 +115,99 @@ class BatchingStore final : public EtcdLeaseStore {
     client_.run(std::move(txn), counter, std::move(take), std::move(top_up));
   }
 
-  void enqueue(const std::string& key, etcd::RequestOp operation, Take take) {
+  void enqueue(const std::string& key, etcd::RequestOp operation, Take take,
+               std::vector<std::string> then_reads = {}) {
     if (waiting_.size() >= kMaxOpenCalls) {
       return run_soon(executor_, lifetime_.guard([take = std::move(take)] {
         take(fail(Errc::busy, "too many requests are waiting for etcd"));
       }));
     }
-    waiting_.push_back({key, std::move(operation), std::move(take), steady_now()});
-    if (!std::exchange(busy_, true)) send_soon();
+    waiting_.push_back({key, std::move(operation), std::move(take), steady_now(), std::move(then_reads)});
+    send_soon();
   }
 
   void send_soon() {
-    run_soon(executor_, lifetime_.guard([this] { send(); }));
+    if (!std::exchange(about_to_send_, true)) run_soon(executor_, lifetime_.guard([this] { send(); }));
+  }
+
+  static bool writes(const Call& call) { return call.operation.has_request_txn(); }
+
+  // A claim does not wait for a routine read, which a distant store may take a third of a second over.
+  bool may_send() const {
+    const auto only_reads = [](const Batch& batch) { return std::ranges::none_of(batch, writes); };
+    return out_.empty()
+               ? !waiting_.empty()
+               : out_.size() == 1 && only_reads(out_.front()) && std::ranges::any_of(waiting_, writes);
   }
 
   // Adds the oldest calls that fit. Those for one key keep their order. Gives the counter that it falls
   // under.
-  std::atomic<uint64_t>* fill(std::list<Call>& batch, etcd::TxnRequest& txn) {
+  std::atomic<uint64_t>* fill(Batch& batch, etcd::TxnRequest& txn, bool may_add) {
     std::set<std::string> keys;
     std::set<std::string> closed;  // etcd refuses a transaction that could write one key twice.
     const auto note = [&](const Call& call) {
       keys.insert(call.key);
-      if (call.operation.has_request_txn()) closed.insert(call.key);
+      if (writes(call)) closed.insert(call.key);
     };
     std::ranges::for_each(batch, note);
     size_t bytes = txn.ByteSizeLong();
-    for (auto next = waiting_.begin(); next != waiting_.end() && batch.size() < kBatchCalls;) {
+    const size_t before = batch.size();
+    std::map<std::string, int> reads;  // They come last, so that all the calls can share them.
+    for (auto next = waiting_.begin(); may_add && next != waiting_.end();) {
       const auto call = next++;
       if (closed.contains(call->key)) continue;
+      if (txn.success_size() + reads.size() + call->then_reads.size() >= kBatchCalls) break;
       bytes += call->operation.ByteSizeLong();
       if (bytes > kBatchBytes && !batch.empty()) break;
       note(*call);
+      for (const std::string& key : call->then_reads) reads.try_emplace(key);
+      call->place = txn.success_size();
       *txn.add_success() = call->operation;
       batch.splice(batch.end(), waiting_, call);
+    }
+    for (auto& [key, place] : reads) {
+      place = txn.success_size();
+      set_get(txn.add_success(), key);
+    }
+    for (Call& call : batch | std::views::drop(before)) {
+      for (const std::string& key : call.then_reads) call.places_of_reads.push_back(reads.at(key));
     }
     return counter_for(keys);
   }
 
-  // One batch is out at a time. So the slower etcd is, the fewer and larger are the requests that it gets.
-  // Calls that have waited for an election, as a lost site's claims do, join the batch when it is repeated.
+  // One batch with writes is out at a time. So the slower etcd is, the fewer and larger are the requests that
+  // it gets. Calls that have waited for an election, as a lost site's claims do, join the batch when it is
+  // repeated.
   void send() {
-    busy_ = !waiting_.empty();
-    if (!busy_) return;
-    const auto batch = std::make_shared<std::list<Call>>();
+    about_to_send_ = false;
+    if (!may_send()) return;
+    const auto batch = out_.emplace(out_.end());
     etcd::TxnRequest txn;
-    std::atomic<uint64_t>* counter = fill(*batch, txn);
+    std::atomic<uint64_t>* counter = fill(*batch, txn, true);
     run(
         std::move(txn), counter,
-        [this, batch](const Result<etcd::TxnResponse>& result) { hand_out(*batch, result); },
-        [this, batch](etcd::TxnRequest& repeated) { return fill(*batch, repeated); });
+        [this, batch](const Result<etcd::TxnResponse>& result) {
+          const Batch answered = std::move(*batch);
+          out_.erase(batch);
+          hand_out(answered, result);
+        },
+        [this, batch](etcd::TxnRequest& repeated) { return fill(*batch, repeated, out_.size() == 1); });
   }
 
-  void hand_out(const std::list<Call>& batch, const Result<etcd::TxnResponse>& result) {
+  void hand_out(const Batch& batch, const Result<etcd::TxnResponse>& result) {
     send_soon();
     std::list<Call> overdue;
     while (!result && !waiting_.empty() && steady_now() - waiting_.front().made_at > kMostQueued)
       overdue.splice(overdue.end(), waiting_, waiting_.begin());
     // A caller may destroy the store.
     auto give = lifetime_.guard([](const Call& call, const Result<Answer>& answer) { call.take(answer); });
-    int index = 0;
     for (const Call& call : batch) {
       give(call, result.map([&](const etcd::TxnResponse& response) {
-        return Answer{&response.responses(index++), response.header().revision()};
+        Answer answer{&response.responses(call.place), response.header().revision()};
+        for (size_t index = 0; index < call.then_reads.size(); ++index)
+          answer.read.push_back(
+              entry_in(found_at(response, call.places_of_reads[index]), call.then_reads[index]));
+        return answer;
       }));
     }
     for (const Call& call : overdue) give(call, fail(Errc::unavailable, "{}", result.error().message));
@@ -190,7 +238,8 @@ class BatchingStore final : public EtcdLeaseStore {
   EtcdClient client_;
   uint64_t cluster_ = 0;
   std::list<Call> waiting_;
-  bool busy_ = false;  // A batch is out, or about to be.
+  std::list<Batch> out_;
+  bool about_to_send_ = false;
   Lifetime lifetime_;
 };
 

@@ -114,6 +114,23 @@ TEST_F(OneEtcd, AFullBatchOfSwapsNeedsItsConditions) {
 }
 
 // Hosts confirm a suspicious read in this way.
+TEST_F(OneEtcd, SwapsThatReadSeeTheirOwnWrites) {
+  constexpr int kSwaps = 40;
+  int answered = 0;
+  for (int i = 0; i < kSwaps; ++i) {
+    const std::string key = fmt::format("key{}", i);
+    store->swap_and_read({}, key, i % 2, key, {"missing", key}, [&, i, key](const Result<Swapped>& swapped) {
+      ++answered;
+      ASSERT_EQ(swapped.value().read.size(), 2);
+      EXPECT_EQ(swapped->read[0].revision, 0);
+      EXPECT_EQ(swapped->read[1].key, key);
+      EXPECT_EQ(swapped->read[1].value, i % 2 == 0 ? key : "");
+    });
+    store->get("missing", [](const Result<Entry>& entry) { EXPECT_EQ(entry.value().revision, 0); });
+  }
+  EXPECT_TRUE(test::run_until(context, [&] { return answered == kSwaps; }));
+}
+
 TEST_F(OneEtcd, ASwapForANegativeRevisionOnlyReadsAndEachAnswerNamesTheCluster) {
   ASSERT_TRUE(writes("present"));
   for (const char* key : {"present", "missing"}) {

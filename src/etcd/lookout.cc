@@ -26,6 +26,10 @@ void Lookout::ask() {
   }
 }
 
+bool Lookout::answered_alone(size_t member) const {
+  return !is_silent(member) && std::ranges::count(questions_, true, &Question::answered) == 1;
+}
+
 void Lookout::ask(size_t member, bool may_ask_again) {
   Question& question = questions_[member];
   if (question.call) members_[member].cancel(*question.call);

@@ -21,6 +21,7 @@ class Lookout {
 
   void ask();  // Those that hold no read already.
   bool is_silent(size_t member) const { return !questions_[member].answered; }
+  bool answered_alone(size_t member) const;
 
  private:
   struct Question {

@@ -18,11 +18,24 @@ namespace {
 
 namespace ipc = boost::interprocess;
 
-constexpr uint32_t kFormat = 1;
 constexpr size_t kMostBytes = 16 * MiB;
 
+// What changes often comes first, where one aligned store can change it.
 struct Stored {
-  uint64_t position = 0;  // First, where one aligned store can change it.
+  static constexpr uint32_t kFormat = 2;
+  static constexpr uint32_t kUnknown = 0;
+
+  uint64_t position = 0;
+  uint32_t format = kFormat;
+  uint32_t grants_ms = kUnknown;
+  Evidence evidence;
+};
+
+// As releases up to 0.6.0 left it.
+struct FirstStored {
+  static constexpr uint32_t kFormat = 1;
+
+  uint64_t position = 0;
   uint32_t format = kFormat;
   Evidence evidence;
 };
@@ -35,16 +48,35 @@ bool trustworthy(const std::filesystem::path& file) {
          statfs(file.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
 }
 
+template <class Format>
+std::optional<Format> read_as(const std::filesystem::path& file) {
+  if (!trustworthy(file)) return std::nullopt;
+  auto stored = read_file(file, kMostBytes).and_then([](std::string&& bytes) {
+    return decode<Format>(Bytes(std::move(bytes)));
+  });
+  if (!stored || stored->format != Format::kFormat) return std::nullopt;
+  stored->evidence.position = stored->position;
+  return std::move(*stored);
+}
+
+template <class Number>
+void store_at(const ipc::mapped_region& mapped, size_t offset, Number value) {
+  if (auto* start = static_cast<char*>(mapped.get_address()))
+    std::atomic_ref(*reinterpret_cast<Number*>(start + offset)).store(value, std::memory_order_release);
+}
+
 }  // namespace
 
 std::optional<Evidence> EvidenceFile::read() {
-  if (!trustworthy(file_)) return std::nullopt;
-  auto stored = read_file(file_, kMostBytes).and_then([](std::string&& bytes) {
-    return decode<Stored>(Bytes(std::move(bytes)));
-  });
-  if (!stored || stored->format != kFormat) return std::nullopt;
-  stored->evidence.position = stored->position;
-  return std::move(stored->evidence);
+  if (const auto stored = read_as<Stored>(file_)) return stored->evidence;
+  if (const auto stored = read_as<FirstStored>(file_)) return stored->evidence;
+  return std::nullopt;
+}
+
+std::optional<Duration> EvidenceFile::read_grants() {
+  const auto stored = read_as<Stored>(file_);
+  if (!stored || stored->grants_ms == Stored::kUnknown) return std::nullopt;
+  return stored->grants_ms * 1ms;
 }
 
 // After a failure the file from before stays in use. It names an earlier life, or more suspects.
@@ -65,7 +97,8 @@ Result<> EvidenceFile::replace(const Evidence& evidence) {
     if (!written) throw std::runtime_error("it has no room");
     ipc::mapped_region mapped(ipc::file_mapping(draft.c_str(), ipc::read_write), ipc::read_write);
     std::filesystem::rename(draft, file_);
-    position_ = std::move(mapped);
+    const std::scoped_lock lock(mutex_);
+    mapped_ = std::move(mapped);
     return {};
   } catch (const std::exception& error) {
     unlink(draft.c_str());
@@ -73,9 +106,11 @@ Result<> EvidenceFile::replace(const Evidence& evidence) {
   }
 }
 
-void EvidenceFile::advance(uint64_t position) {
-  if (void* stored = position_.get_address())
-    std::atomic_ref(*static_cast<uint64_t*>(stored)).store(position, std::memory_order_release);
+void EvidenceFile::advance(uint64_t position) { store_at(mapped_, offsetof(Stored, position), position); }
+
+void EvidenceFile::note_grants(Duration left) {
+  const std::scoped_lock lock(mutex_);
+  store_at(mapped_, offsetof(Stored, grants_ms), static_cast<uint32_t>(left / 1ms + 1));
 }
 
 }  // namespace keel::host

@@ -3,6 +3,7 @@
 
 #include <boost/interprocess/mapped_region.hpp>
 #include <filesystem>
+#include <mutex>
 
 #include "base/result.h"
 #include "protocol/ports/evidence.h"
@@ -17,12 +18,15 @@ class EvidenceFile final : public EvidenceKeeper {
   std::optional<Evidence> read() override;
   void write(const Evidence& evidence) override;
   void advance(uint64_t position) override;
+  std::optional<Duration> read_grants() override;
+  void note_grants(Duration left) override;
 
  private:
   Result<> replace(const Evidence& evidence);
 
   std::filesystem::path file_;
-  boost::interprocess::mapped_region position_;  // The start of the file.
+  std::mutex mutex_;  // Keeps `note_grants` from a file that is being replaced.
+  boost::interprocess::mapped_region mapped_;
 };
 
 }  // namespace keel::host

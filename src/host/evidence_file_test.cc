@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <fstream>
+
+#include "base/codec.h"
+
 namespace keel::host {
 namespace {
 
@@ -28,6 +32,28 @@ TEST_F(Evidences, ALifeThatHasWrittenNothingDoesNotAdvanceTheLastOnes) {
   EvidenceFile(file).write(evidence);
   EvidenceFile(file).advance(1234);
   EXPECT_EQ(EvidenceFile(file).read(), evidence);
+}
+
+TEST_F(Evidences, GrantsAreUnknownUntilTheyAreNotedAfterEachWrite) {
+  EvidenceFile life(file);
+  life.write(evidence);
+  EXPECT_EQ(EvidenceFile(file).read_grants(), std::nullopt);
+  life.note_grants(150500us);
+  EXPECT_EQ(EvidenceFile(file).read_grants(), 151ms);
+  EXPECT_EQ(EvidenceFile(file).read(), evidence);
+  life.write(evidence);
+  EXPECT_EQ(EvidenceFile(file).read_grants(), std::nullopt);
+}
+
+TEST_F(Evidences, AnEarlierReleasesFileIsEvidenceOfAllButGrants) {
+  struct Earlier {
+    uint64_t position;
+    uint32_t format;
+    Evidence evidence;
+  };
+  std::ofstream(file) << encode(Earlier{evidence.position, 1, evidence});
+  EXPECT_EQ(EvidenceFile(file).read(), evidence);
+  EXPECT_EQ(EvidenceFile(file).read_grants(), std::nullopt);
 }
 
 TEST_F(Evidences, AFileThatIsCutShortOrOnlyALinkIsNoEvidence) {

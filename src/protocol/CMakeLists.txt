@@ -87,6 +87,7 @@ keel_library(keel_protocol
     holder/tenure.cc
     holder/unrecorded.cc
     holder/warmup.cc
+    lease/chart.cc
     lease/length.cc
     lease/pulse.cc
     left_calls.cc

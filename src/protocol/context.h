@@ -38,6 +38,8 @@ struct Context {
     return disk_probed_since && now() - *disk_probed_since > timing::kDiskStalled &&
            ports.store.free_bytes() >= kLeastFreeDisk;
   }
+  // The whole fleet's claims are then on their way to the lease store, and all that can wait does so.
+  bool claims_come_first() const { return now() - many_lost_at < timing::kLongestLease - timing::kStall; }
   Evidence evidence() const {
     return {life, disk, ports.store.position(), {suspects.begin(), suspects.end()}};
   }
@@ -50,10 +52,12 @@ struct Context {
   Life life;  // 0 until the first has begun.
   DiskId disk;
   std::set<VmId> suspects;
-  bool was_lost = false;      // VMs may have gone on without commits that this disk holds.
+  std::optional<Time> earlier_grants_end;  // Those of earlier lives, if the evidence shows that.
+  bool was_lost = false;                   // VMs may have gone on without commits that this disk holds.
   bool lost_records = false;  // Its start found damage that may have taken all trace of a replica.
   std::string trouble;        // While not empty, this host's replicas answer nothing.
   bool leaving = false;
+  Time many_lost_at = kLongAgo;  // When several hosts last fell silent together.
   Time next_handover = kLongAgo;
   Time next_move_to_pages = kLongAgo;     // Of an inbox that an older release kept in the journal.
   Time runner_failed_at = kLongAgo;       // When it last could not run a guest, unless one has run since.

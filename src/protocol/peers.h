@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/flow/link.h"
+#include "protocol/lease/chart.h"
 #include "protocol/timing.h"
 #include "protocol/wire/messages.h"
 
@@ -20,6 +21,7 @@ struct PulseStatus {
   // What it has granted to this host.
   uint64_t held_term = 0;
   Time held_until = kLongAgo;
+  Condition condition = Condition::unknown;
 };
 
 struct Peer {
@@ -50,7 +52,8 @@ struct Peer {
   Life life;          // The newest that this host knows of.
   bool lost = false;  // That one is an operator's declaration.
   PulseStatus pulse;
-  ClockReading clock;  // From the answer to the heartbeat of `answered`.
+  bool outlets_in_reach = false;  // This host reaches all that it may use. Looked at only while it ails.
+  ClockReading clock;             // From the answer to the heartbeat of `answered`.
   Link link;
 };
 

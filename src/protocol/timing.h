@@ -14,10 +14,16 @@ inline constexpr Duration kBeat = 20ms;
 inline constexpr Duration kShortestLease = 150ms;
 inline constexpr Duration kLease = 1000ms;
 inline constexpr Duration kLongestLease = 1500ms;
+// A guest is given no more of a long lease than this, since a change of members must wait until the new ones
+// uphold all that it was given.
+inline constexpr Duration kGivenAhead = 250ms;
 // A request with no answer is sent again.
 inline constexpr Duration kRetry = 100ms;
 // A peer that has not answered for this long is not asked for leases, so that it can take over.
 inline constexpr Duration kSilence = 700ms;
+// A daemon that makes no progress loses its VMs after this long, unless it has lately been slow.
+// It is also the lease on a path that has carried beats, but not for long.
+inline constexpr Duration kHung = 800ms;
 // A gap between ticks this long means that the host itself was stalled.
 inline constexpr Duration kStall = 200ms;
 // Each member waits this long for every fresher one to claim first.
@@ -46,7 +52,8 @@ static_assert(on_slowest_clock(held(kLease)) >= kLease && on_slowest_clock(24h) 
 static_assert(kTick < kHeartbeat && 3 * kHeartbeat < kSilence, "one lost heartbeat is not silence");
 static_assert(kSilence + kHeartbeat < held(kLease), "a silent member is fenced again before its grant ends");
 static_assert(kHeartbeat + kTick < held(kShortestLease), "heartbeats keep a lease when datagrams stop");
-static_assert(kShortestLease < kLease && kLease <= kLongestLease);
+static_assert(kSilence + 4 * kBeat < kHung, "a stall that is no silence is no hang");
+static_assert(kShortestLease < kHung && kHung < kLease && kLease <= kLongestLease);
 static_assert(kLease + 2 * kClaimStagger + kTakeoverStep < 3s, "the third claimant must still be in time");
 static_assert(kLongestLease + kClaimStagger + kTakeoverStep < 3s, "and the second, after the longest lease");
 

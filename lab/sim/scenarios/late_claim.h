@@ -8,13 +8,14 @@ class ScenarioWithLateClaim : public Scenario {
  protected:
   // B claims while A is cut off, and A then gets a lease from C again, with `lost` still dropped. The claim
   // lands when the lease store heals.
-  void claim_while_c_renews(Match lost) {
+  void claim_while_c_renews(Match lost, Duration least_cut = {}) {
     world.leases.cut_off = {C.name};
     world.leases.rule = [this](const HostId&, const Entry& proposed) {
       claiming_ |= proposed.key == vm_key("vm");
       return Fate::drop;
     };
     const auto cut = drop(touching(A));
+    wait(least_cut);
     ASSERT_TRUE(within(kPromised, [this] { return claiming_; }));
     drop(std::move(lost));
     lift(cut);

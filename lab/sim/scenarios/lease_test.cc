@@ -210,7 +210,7 @@ class LateClaim : public ScenarioWithLateClaim {
  protected:
   void SetUp() override {
     Scenario::SetUp();
-    claim_while_c_renews(from(B) & to(A));
+    claim_while_c_renews(from(B) & to(A), timing::kLease);
     A.freeze();
     world.leases.heal();
   }

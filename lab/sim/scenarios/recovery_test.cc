@@ -469,6 +469,8 @@ TEST_F(OvertakenRebuild, WritesNothingIfItWakesAfterTheHostsLastAnswers) {
   lift(late);
   ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { B.rebuild({.lost = {E.name}}, done); }));
   ASSERT_TRUE(answered(settle({&A}), kPromised));
+  ASSERT_TRUE(world.poll_until([&] { return world.fully_protected(vm()); },
+                               kPromptly));  // Its holder writes till then.
   const VmRecord resumed = vm().record();
   E.wake();
   ASSERT_TRUE(within(20s, [&] { return first.has_value(); }));

@@ -182,6 +182,8 @@ TEST_F(Sickness, APrimaryThatIsAboutToLetGoAsksForNoLongLease) {
       last_asked = heartbeat->wanted;
     return false;
   });
+  // Without each other's beats, the backups cannot find it sick first.
+  drop(a<Beat>() & touching(B) & touching(C));
   // A link that slows by steps gives the lease time to grow.
   for (const Duration delay : {40ms, 80ms, 110ms, 200ms}) {
     wait(500ms);

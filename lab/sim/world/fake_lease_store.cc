@@ -72,17 +72,25 @@ void LeaseClient::list(std::string prefix, Callback<std::vector<Entry>> done) {
 
 void LeaseClient::swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                           std::optional<std::string> value, Callback<Swapped> done) {
+  swap_and_read(std::move(conditions), std::move(key), expected, std::move(value), {}, std::move(done));
+}
+
+void LeaseClient::swap_and_read(std::vector<Entry> conditions, std::string key, Revision expected,
+                                std::optional<std::string> value, const std::vector<std::string>& keys,
+                                Callback<Swapped> done) {
   // As etcd has it.
   KEEL_ASSERT(conditions.size() <= 2 && std::ranges::count(conditions, std::string(), &Entry::key) == 0);
   Entry write{key, value.value_or("")};
-  attempt<Swapped>({[&store = store_, conditions = std::move(conditions), key = std::move(key), expected,
-                     value = std::move(value)] {
-                      const bool holds = std::ranges::all_of(conditions, [&](const Entry& other) {
-                        return store.get(other.key).value == other.value;
-                      });
-                      return holds ? store.swap(key, expected, value) : Swapped{false, store.get(key)};
-                    },
-                    std::move(done), std::move(write)});
+  attempt<Swapped>(
+      {[&store = store_, conditions = std::move(conditions), key = std::move(key), expected,
+        value = std::move(value), keys] {
+         const bool holds = std::ranges::all_of(
+             conditions, [&](const Entry& other) { return store.get(other.key).value == other.value; });
+         Swapped swapped = holds ? store.swap(key, expected, value) : Swapped{false, store.get(key)};
+         for (const std::string& other : keys) swapped.read.push_back(store.get(other));
+         return swapped;
+       },
+       std::move(done), std::move(write)});
 }
 
 template <class T>

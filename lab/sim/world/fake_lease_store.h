@@ -65,6 +65,9 @@ class LeaseClient final : public LeaseStore {
   void list(std::string prefix, Callback<std::vector<Entry>> done) override;
   void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                std::optional<std::string> value, Callback<Swapped> done) override;
+  void swap_and_read(std::vector<Entry> conditions, std::string key, Revision expected,
+                     std::optional<std::string> value, const std::vector<std::string>& keys,
+                     Callback<Swapped> done) override;
 
   uint64_t cluster() const override { return cluster_; }
 

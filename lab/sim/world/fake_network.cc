@@ -9,6 +9,7 @@ constexpr Duration kRetransmission = 200ms;
 constexpr Duration kRedial = 100ms;
 constexpr int kHandshakePackets = 5;
 constexpr Duration kConnectionDropped = 3s;
+constexpr size_t kHeaderBytes = 90;
 
 std::string flatten(const Message& message) {
   std::string bytes;
@@ -31,7 +32,15 @@ Duration Impairment::hold_up(Random& random) const {
 
 Duration FakeNetwork::hold_up(size_t host) {
   const auto found = impaired_.find(host);
-  return found == impaired_.end() ? 0ns : found->second.hold_up(sim_.random);
+  return found == impaired_.end() ? 0ns : found->second.hold_up(sim_.random) + wait_in_line(host, true, 0);
+}
+
+Duration FakeNetwork::wait_in_line(size_t host, bool outward, size_t bytes) {
+  const auto found = impaired_.find(host);
+  if (found == impaired_.end() || found->second.bytes_per_s == 0) return 0ns;
+  Duration& end = line_ends_[{host, outward}];
+  end = std::max(end, sim_.now()) + Duration(1s) * (bytes + kHeaderBytes) / found->second.bytes_per_s;
+  return end - sim_.now();
 }
 
 // What an impairment adds to the packet's way, or nothing if it never arrives.
@@ -39,15 +48,18 @@ std::optional<Duration> FakeNetwork::cross(const Packet& packet, Lane lane) {
   const auto found = impaired_.find(impaired_.contains(packet.from) ? packet.from : packet.to);
   if (found == impaired_.end()) return 0ns;
   const Impairment& impairment = found->second;
+  const size_t bytes = impairment.bytes_per_s > 0 ? flatten(packet.message).size() : 0;
+  const Duration delay = impairment.delay + std::max(wait_in_line(packet.from, true, bytes),
+                                                     wait_in_line(packet.to, false, bytes));
   if (packet.as<Beat>() != nullptr)
-    return sim_.random.chance(impairment.loss) ? std::nullopt : std::optional(impairment.delay);
+    return sim_.random.chance(impairment.loss) ? std::nullopt : std::optional(delay);
   Stoppage& stoppage = stoppages_[{packet.from, packet.to, lane}];
   if (stoppage.until <= sim_.now()) {
     stoppage.fatal = impairment.largest != SIZE_MAX && flatten(packet.message).size() > impairment.largest;
     stoppage.until = sim_.now() + (stoppage.fatal ? kConnectionDropped
                                                   : impairment.hold_up(sim_.random) - impairment.delay);
   }
-  return stoppage.fatal ? std::nullopt : std::optional(stoppage.until - sim_.now() + impairment.delay);
+  return stoppage.fatal ? std::nullopt : std::optional(stoppage.until - sim_.now() + delay);
 }
 
 void FakeNetwork::send(Packet packet) {
@@ -132,6 +144,7 @@ void FakeNetwork::heal() {
   weather = {.delay = weather.delay, .jitter = weather.jitter};
   capped_.clear();
   impaired_.clear();
+  line_ends_.clear();
   stoppages_.clear();
   while (!obstacles_.empty()) remove_rule(obstacles_.begin()->first);
 }

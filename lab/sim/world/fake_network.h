@@ -37,6 +37,7 @@ struct Impairment {
   Duration delay{};
   double loss = 0;            // Of packets. A connection sends them again, and a datagram is gone.
   size_t largest = SIZE_MAX;  // A larger message holds up its connection until that is dropped.
+  uint64_t bytes_per_s = 0;   // Each way, in one queue that datagrams share too. 0 for no limit.
 
   Duration hold_up(Random& random) const;  // What this adds to one message's way over a connection.
 };
@@ -82,6 +83,7 @@ class FakeNetwork {
 
   void route(Packet packet);
   std::optional<Duration> cross(const Packet& packet, Lane lane);
+  Duration wait_in_line(size_t host, bool outward, size_t bytes);
   Duration transmit(const Packet& packet, const Flow& flow);
   void deliver_after(Duration delay, Packet packet);
 
@@ -92,6 +94,7 @@ class FakeNetwork {
   std::map<RuleId, Obstacle> obstacles_;
   std::map<size_t, Uplink> capped_;
   std::map<size_t, Impairment> impaired_;
+  std::map<std::pair<size_t, bool>, Duration> line_ends_;           // By impaired host and direction.
   std::map<std::tuple<size_t, size_t, Lane>, Stoppage> stoppages_;  // By sender and receiver.
   std::unordered_map<uint64_t, Duration> last_arrival_;             // By sender, receiver and lane.
 };

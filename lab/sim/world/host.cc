@@ -183,7 +183,7 @@ void Host::stall() {
 void Host::wake() {
   if (!up() || !life_->process.frozen()) return;
   sim_.trace("{} wakes", name);
-  life_->pulse_frozen = false;
+  if (std::exchange(life_->pulse_frozen, false)) beat();  // Its timer is overdue.
   life_->process.wake(sim_.random.chance(0.5) ? Action([this] { tick(); }) : nullptr);
 }
 

@@ -48,13 +48,14 @@ ClockReading Context::read_clock() const {
           now() + ports.clock.slept()};
 }
 
-// On a slow link even the latest answer is to a heartbeat of some time ago.
+// On a slow link even the latest answer is to a heartbeat of some time ago. But to set the clock, a reading
+// must be later than the last holder's anchor, and so from this holder's time.
 bool CallClock::has_fresh_reading(const HostId& host) const {
   if (host == context_.self()) return true;
   const Peer& peer = context_.peers[host];
   const Time now = context_.now();
-  return peer.clock.clock != 0 &&
-         (now - peer.answered < timing::kSilence || (peer.answered >= began_ && !peer.silent(now)));
+  return peer.clock.clock != 0 && ((is_set() && now - peer.answered < timing::kSilence) ||
+                                   (peer.answered >= began_ && !peer.silent(now)));
 }
 
 bool CallClock::hears_majority() const {

@@ -50,6 +50,7 @@ void Path::Sender::confirmed(uint64_t number, Time now, std::optional<Duration> 
     if (flight->number > number) break;
     last = *flight;
     last->load -= passed;
+    path_.confirmed_bytes_ += last->bytes;
     flight = path_.erase(flight);
   }
   if (last) path_.observe(*last, now, stored);

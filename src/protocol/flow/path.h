@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "protocol/flow/window.h"
 
@@ -58,6 +59,8 @@ class Path {
   void tick(Time now);
   void note_round_trip(Duration least);  // Of a message that waits for no disk.
 
+  uint64_t take_confirmed() { return std::exchange(confirmed_bytes_, 0); }  // Bytes, since the last call.
+
   const Window& window() const { return window_; }
   Duration distance() const { return window_.distance(); }  // 0 for a host that is near.
   // How long the latest answer took, or the oldest message has waited for one if that is longer.
@@ -85,6 +88,7 @@ class Path {
   Window window_;
   Flights flights_;  // Oldest first.
   uint64_t bytes_ = 0;
+  uint64_t confirmed_bytes_ = 0;
   Duration latest_{};
   std::optional<Time> ticked_at_;
   Duration last_round_trip_ = Duration::max();

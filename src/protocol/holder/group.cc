@@ -37,7 +37,9 @@ std::vector<KnownLife> Group::lives() const {
 
 void Group::read_lives() {
   std::vector<HostId> hosts;
-  for (const auto& [host, follower] : followers_) {
+  for (auto& [host, follower] : followers_) {
+    if (!follower.life_known && !follower.early)
+      follower.life_known = context_.leases.lives_came_with(record_, host);
     if (!follower.life_known) hosts.push_back(host);
   }
   if (hosts.empty() || context_.now() < next_read_) return;

@@ -2,13 +2,6 @@
 #include "protocol/holder/group.h"
 
 namespace keel {
-namespace {
-
-// A guest is given no more of a long lease than this, since a change of members must wait until the new ones
-// uphold all that it was given.
-constexpr Duration kGivenAhead = 250ms;
-
-}  // namespace
 
 void Group::begin_lease(Follower& follower, const Promise& promise) {
   follower.granted_at = kLongAgo;
@@ -53,7 +46,7 @@ Time Group::majority_lease(const std::vector<Member>& members) const {
 }
 
 Time Group::lease_deadline() {
-  Time granted = std::min(majority_lease(record_.members), extended_at_ + kGivenAhead);
+  Time granted = std::min(majority_lease(record_.members), extended_at_ + timing::kGivenAhead);
   if (!next_.empty()) granted = std::min(granted, majority_lease(next_));
   return lease_deadline_ = std::max(lease_deadline_, granted);
 }

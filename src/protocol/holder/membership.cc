@@ -165,7 +165,7 @@ std::vector<Member> Membership::with_mark() {
     return members;
   }
   if (!unreachable_since_) unreachable_since_ = now;
-  if (now - *unreachable_since_ < timing::kOutAfter) return members;
+  if (now - *unreachable_since_ < timing::kOutAfter || context_.claims_come_first()) return members;
   // A mark whose fate is unknown would keep the member from counting for as long as the store is down.
   away->out = store_answers();
   return members;

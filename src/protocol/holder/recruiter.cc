@@ -29,7 +29,7 @@ void Recruiter::advance() {
   const bool idle = stand_in && is_idle(*stand_in);
   idle_since_ = idle ? std::optional(idle_since_.value_or(now)) : std::nullopt;
   if (!needs_second_stand_in()) one_sufficed_at_ = now;
-  if (now < next_try_) return;
+  if (now < next_try_ || context_.claims_come_first()) return;
   if (now - one_sufficed_at_ > kSlowerFor) return keep_stand_in();
   if (candidate_ && (!stand_in || idle) && may_call(*candidate_)) {
     if (group_.fitness(candidate_->seat) != Fitness::stalled) context_.copies.note_recruit(now);

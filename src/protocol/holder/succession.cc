@@ -134,6 +134,13 @@ bool suffers(const Health& health, Complaint complaint) {
   return false;
 }
 
+// Where disks take turns at being slow, an heir would soon have the same complaint.
+bool is_shared(const Health& health, Complaint complaint) {
+  return complaint == Complaint::slow_disk &&
+         std::ranges::any_of(health.backups,
+                             [](const BackupHealth& backup) { return backup.write_delay >= flow::kLate; });
+}
+
 // Losses come at random, so a dip just below the bar does not start the wait anew.
 bool lingers(const Health& health, Complaint complaint) {
   return complaint == Complaint::bad_links && usual_delay(health) >= bearable_delay(health.own) / 2;
@@ -215,7 +222,7 @@ std::optional<Complaints::Verdict> Complaints::judge(Complaint first, Complaint 
     if (!suffers(health, complaint)) {
       if (!spell || lingers(health, complaint)) continue;
       if (!spell->respite_since) spell->respite_since = now;
-      if (now - *spell->respite_since >= rule.longest_respite) spell.reset();
+      if (now - *spell->respite_since >= rule.longest_respite || is_shared(health, complaint)) spell.reset();
       continue;
     }
     spell = Spell{spell ? spell->since + (now - spell->respite_since.value_or(now)) : now};

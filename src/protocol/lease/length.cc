@@ -62,12 +62,16 @@ void PathRecord::beat(Time now) {
   beat_at_ = now;
 }
 
+bool PathRecord::lacks_only_beats() const { return asked_at_ > beat_at_ + kUsualAge; }
+
 bool PathRecord::proven(const LeasePolicy& policy, Time now) const {
   return now - beat_at_ < kUsualAge && now - beats_since_ >= policy.proving;
 }
 
 Duration PathRecord::length(const LeasePolicy& policy, Duration extra, Time now) const {
-  const Duration least = proven(policy, now) ? Duration{} : timing::kLease;
+  // A host that cannot receive must show that to its backups before it asks them for more.
+  const bool is_proven = proven(policy, std::max(now - kUsualAge, beat_at_));
+  const Duration least = is_proven ? Duration{} : beating(now) ? timing::kHung : timing::kLease;
   return std::max(timing::kShortestLease + extra, least);
 }
 
@@ -79,10 +83,12 @@ Duration PathRecord::present_need(Time now) const {
   return length(kPresent, timing::on_slowest_clock(distance(now)) + present_extra_.at(kPresent, now), now);
 }
 
-void Strain::note(const LeasePolicy& policy, Duration pulse, Duration node, Time now) {
-  extra_.note(policy,
-              std::max(kForLatePulse * (pulse - kUsualPulseTick), kForLateNode * (node - kUsualNodeTick)),
-              now);
+void Strain::note_pulse(const LeasePolicy& policy, Duration since, Time now) {
+  extra_.note(policy, kForLatePulse * (since - kUsualPulseTick), now);
+}
+
+void Strain::note_node(const LeasePolicy& policy, Duration since, Time now) {
+  extra_.note(policy, kForLateNode * (since - kUsualNodeTick), now);
 }
 
 Duration Strain::length(const LeasePolicy& policy, Time now) const {

@@ -8,7 +8,7 @@ namespace keel {
 
 // Only the simulator changes these, to reach short leases sooner.
 struct LeasePolicy {
-  Duration proving = 5s;     // A path has timing::kLease until beats have been answered on it for this long.
+  Duration proving = 5s;     // A path is young until beats have been answered on it for this long.
   Duration half_life = 10s;  // Of what a delay adds to the lease.
 };
 
@@ -41,6 +41,8 @@ class PathRecord {
   void answered(const LeasePolicy& policy, Time asked_at, Time now);
   void beat(Time now);  // An answer came in a datagram.
   bool beating(Time now) const { return now - beat_at_ <= timing::kLongestLease; }
+  bool lacks_only_beats() const;  // Heartbeats have been answered since they stopped.
+  Time answered_for() const { return asked_at_; }
   bool proven(const LeasePolicy& policy, Time now) const;
   Duration length(const LeasePolicy& policy, Time now) const;
   // The same, with a memory of about a second. It allows for the distance only once, as that has no tail.
@@ -61,8 +63,9 @@ class PathRecord {
 // How late this host's own threads have been. Load shows here before it has delayed any renewal by much.
 class Strain {
  public:
-  // The times since the last tick of the pulse's thread, and of the Node's.
-  void note(const LeasePolicy& policy, Duration pulse, Duration node, Time now);
+  // Each takes the time since the last tick of that thread.
+  void note_pulse(const LeasePolicy& policy, Duration since, Time now);
+  void note_node(const LeasePolicy& policy, Duration since, Time now);
   Duration length(const LeasePolicy& policy, Time now) const;
 
  private:

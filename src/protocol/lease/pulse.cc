@@ -5,6 +5,8 @@ namespace {
 
 // Beats outlast their use, so that a VM which comes straight back finds the path's record unbroken.
 constexpr Duration kLinger = 10s;
+// A busy machine, or a busy hypervisor, keeps the pulse's thread waiting for less than this.
+constexpr Duration kStarved = 4 * timing::kBeat;
 // Hosts read 512 bytes of a datagram.
 constexpr size_t kInvitationsInBeat = 10;
 
@@ -29,7 +31,8 @@ void Pulse::next_term(Path& path) {
 }
 
 Terms Pulse::extend(Path& path, Duration length, Time now) {
-  path.length = std::clamp(length, timing::kShortestLease, timing::kLongestLease);
+  path.length = std::clamp(length, timing::kShortestLease, path.chart.longest_lease(now));
+  note_grant(path.length, now);
   path.granted_until = std::max(path.granted_until, now + path.length);
   // The part of a lease that only spans the distance bridges no silence, so a takeover may begin in it.
   // The longest lease may be less than its holder needs, and has no such part to spare.
@@ -37,6 +40,21 @@ Terms Pulse::extend(Path& path, Duration length, Time now) {
   path.heard_until = std::max(path.heard_until, now + std::max(path.length - spare, timing::kShortestLease));
   path.unheard_after = path.heard_until - now;
   return {path.length, path.term};
+}
+
+void Pulse::note_grant(Duration length, Time now) {
+  grants_end_ = std::max(grants_end_, now + length);
+  if (evidence_ != nullptr) evidence_->note_grants(grants_end_ - now);
+}
+
+void Pulse::keep_evidence_in(EvidenceKeeper* evidence) {
+  const std::scoped_lock lock(mutex_);
+  evidence_ = evidence;
+}
+
+void Pulse::answer_for_grants(Duration length, Time now) {
+  const std::scoped_lock lock(mutex_);
+  note_grant(length, now);
 }
 
 void Pulse::hold(Path& path, Time asked_at, Terms terms, Time now) const {
@@ -57,7 +75,8 @@ void Pulse::receive(const HostId& from, const Beat& beat, Time now) {
   }
   if (beat.sent_at <= path->latest_beat) return;  // Overtaken, or played again.
   path->latest_beat = beat.sent_at;
-  path->unanswered = extend(*path, beat.wanted, now).length;
+  path->asked = beat.wanted;
+  path->chart.heard(beat, now);
   for (const Invitation& invitation : beat.invitations) invitations_.emplace_back(from, invitation);
   news_ = news_ || !beat.invitations.empty();
   // A time from another life is on another clock.
@@ -66,26 +85,46 @@ void Pulse::receive(const HostId& from, const Beat& beat, Time now) {
   hold(*path, *beat.answers, beat.terms, now);
 }
 
+// If most hosts look unwell from here, the trouble is this one's or everyone's, and none is blamed.
+void Pulse::examine_all(Time now) {
+  size_t in_touch = 0;
+  size_t well = 0;
+  for (auto& [host, path] : paths_) {
+    path.chart.examine(path.record.answered_for(), now);
+    in_touch += path.chart.in_touch(now) ? 1 : 0;
+    well += path.chart.condition(now) == Condition::well ? 1 : 0;
+  }
+  for (auto& [host, path] : paths_) path.chart.judge(2 * well >= std::max<size_t>(in_touch, 2), now);
+}
+
 Pulse::Ticked Pulse::tick(Time now) {
   const std::scoped_lock lock(mutex_);
   const Duration since = now - std::exchange(ticked_at_, now);
-  if (life_ && since < -kLongAgo.time_since_epoch()) strain_.note(policy_, since, now - progress_at_, now);
+  if (life_ && since < -kLongAgo.time_since_epoch()) strain_.note_pulse(policy_, since, now);
   // Time in which this thread did not run is no evidence against another host, which may have stalled too.
   const Duration listened = std::min(since, 2 * timing::kBeat);
-  const bool beating = life_ && now - progress_at_ < timing::kLongestLease;
+  const bool beating = life_ && now + timing::kShortestLease < hung_at_;
+  const bool was_held_up = since > kMissedBeat && since < kStarved;
+  examine_all(now);
   Ticked ticked;
   for (auto& [host, path] : paths_) {
+    // The grant has waited for the examination, since the first sign of trouble comes with a larger request.
+    const std::optional<Duration> asked = std::exchange(path.asked, std::nullopt);
+    const Terms terms = asked ? extend(path, *asked, now) : Terms{};
     // A grant made since the last tick has not been waited for all that time.
     if (path.unheard_after > Duration{}) {
       path.unheard_after = std::max(path.unheard_after - listened, path.heard_until - now);
       news_ = news_ || path.unheard_after <= Duration{};
     }
     if (!beating || now - path.needed_at > kLinger) continue;
-    Beat beat{.mine = life_, .yours = path.life, .sent_at = now, .wanted = wanted(path, now)};
-    if (const auto length = std::exchange(path.unanswered, std::nullopt)) {
-      beat.answers = path.latest_beat;
-      beat.terms = {*length, path.term};
-    }
+    Beat beat{.mine = life_,
+              .yours = path.life,
+              .sent_at = now,
+              .wanted = wanted(path, now),
+              .terms = terms,
+              .has_no_excuse = !was_held_up && !path.record.lacks_only_beats(),
+              .loaded = load_.heavy(now) && since < kStarved};
+    if (asked) beat.answers = path.latest_beat;
     beat.invitations = next_invitations(path, now);
     ticked.beats.emplace_back(host, std::move(beat));
   }
@@ -135,9 +174,23 @@ Pulse::Summary Pulse::summary(Time now) const {
 
 void Pulse::tell(Life own, Peers& peers, Time now) {
   const std::scoped_lock lock(mutex_);
-  life_ = own;
+  if (std::exchange(life_, own)) strain_.note_node(policy_, now - progress_at_, now);
   progress_at_ = now;
+  hung_at_ = now + std::clamp(strain_.length(policy_, now), timing::kHung, timing::kLongestLease);
   for (const auto& [host, path] : paths_) peers[host].pulse = status_of(path);
+}
+
+void Pulse::note_carried(uint64_t bytes, Time now) {
+  const std::scoped_lock lock(mutex_);
+  load_.carried(bytes, now);
+}
+
+size_t Pulse::just_gone(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count_if(paths_, [&](const auto& named) {
+    return named.second.chart.has_just_gone(ticked_at_) &&
+           now - named.second.needed_at < timing::kLongestLease;
+  });
 }
 
 Duration Pulse::wanted(const Path& path, Time now) const {
@@ -172,7 +225,10 @@ Duration Pulse::ask(const HostId& host, Time now) {
 Terms Pulse::grant(const HostId& holder, Life life, std::optional<Duration> length, Time now) {
   const std::scoped_lock lock(mutex_);
   Path* path = newest(holder, life);
-  if (path == nullptr) return {timing::kLease};
+  if (path == nullptr) {
+    note_grant(timing::kLease, now);
+    return {timing::kLease};
+  }
   // What it asked for in an earlier acquaintance may be too little for a path without beats.
   if (now - std::exchange(path->needed_at, now) > kLinger) path->length = timing::kLease;
   return extend(*path, length.value_or(path->length), now);
@@ -197,7 +253,8 @@ PulseStatus Pulse::status_of(const Path& path) const {
           .ended = path.life == path.ended,
           .length = path.length,
           .held_term = path.held_term,
-          .held_until = path.held_until};
+          .held_until = path.held_until,
+          .condition = path.chart.condition(ticked_at_)};
 }
 
 PulseStatus Pulse::status(const HostId& host) const {

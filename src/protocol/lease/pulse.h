@@ -12,6 +12,7 @@
 
 #include "protocol/lease/length.h"
 #include "protocol/peers.h"
+#include "protocol/ports/evidence.h"
 
 namespace keel {
 
@@ -41,6 +42,8 @@ class Pulse {
 
   // For the Node.
   void tell(Life own, Peers& peers, Time now);  // On each tick, which shows that the daemon makes progress.
+  void note_carried(uint64_t bytes, Time now);  // Of data, to or from other hosts.
+  size_t just_gone(Time now) const;             // How many hosts have stopped beating a moment ago.
   Duration ask(const HostId& host, Time now);   // The length to ask of that host. It also starts the beats.
   // The two backups of each VM that this host holds. A VM runs while either of them grants a lease, and fails
   // over only once both leases have ended. So one path's past is no reason for a longer lease than any of its
@@ -53,6 +56,9 @@ class Pulse {
   // Extends nothing more that was granted in this term. Returns when the last of that runs out.
   Time end_term(const HostId& holder, Life life, uint64_t term);
   PulseStatus status(const HostId& host) const;
+  // From now on `evidence` shows, before any grant leaves, how much longer this life's grants can last.
+  void keep_evidence_in(EvidenceKeeper* evidence);
+  void answer_for_grants(Duration length, Time now);  // Those that a replica has had to assume.
   // Beats repeat it for as long as a lease can last. A connection that loses packets can stall for longer.
   void invite(const HostId& host, Invitation invitation, Time now);
   std::vector<std::pair<HostId, Invitation>> take_invitations();
@@ -71,21 +77,24 @@ class Pulse {
         kLongAgo;  // The other is not suspected sooner. Only a distant one is before its grant ends.
     Time earlier_terms_until = kLongAgo;
     Duration length = timing::kLease;
-    Duration unheard_after{};            // This much more listening in vain, and the grant has lapsed.
-    std::optional<Duration> unanswered;  // The length granted for `latest_beat`.
+    Duration unheard_after{};       // This much more listening in vain, and the grant has lapsed.
+    std::optional<Duration> asked;  // By `latest_beat`, if the next tick is to answer that.
 
     // What the other has granted to this one.
     uint64_t held_term = 0;
     Time held_until = kLongAgo;
     PathRecord record;
 
+    Chart chart;
     std::vector<std::pair<Invitation, Time>> inviting;  // And until when. They take turns.
     std::optional<Duration> longest_of_partners;
   };
 
   Path* newest(const HostId& host, Life life);  // Null for a life that a later one has replaced.
   static void next_term(Path& path);
-  static Terms extend(Path& path, Duration length, Time now);
+  Terms extend(Path& path, Duration length, Time now);
+  void note_grant(Duration length, Time now);
+  void examine_all(Time now);
   static std::vector<Invitation> next_invitations(Path& path, Time now);
   void hold(Path& path, Time asked_at, Terms terms, Time now) const;
   Duration wanted(const Path& path, Time now) const;
@@ -97,7 +106,11 @@ class Pulse {
   Life life_;
   Time progress_at_ = kLongAgo;
   Time ticked_at_ = kLongAgo;
+  Time hung_at_ = kLongAgo;  // If it makes no more progress.
   Strain strain_;
+  LinkLoad load_;
+  Time grants_end_ = kLongAgo;
+  EvidenceKeeper* evidence_ = nullptr;
   std::vector<std::pair<HostId, Invitation>> invitations_;
   bool news_ = false;
 };

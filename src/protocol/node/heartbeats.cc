@@ -12,7 +12,8 @@ constexpr Duration kWorstHolds = 3s;
 constexpr Duration kStoreTestEvery = 150ms;
 constexpr Duration kStoreTestHolds = 500ms;
 constexpr const char* kNeverWritten = "/keel/never-written";
-constexpr Duration kGreetEvery = 10s;  // Well before an idle connection is closed.
+constexpr Duration kGreetEvery = 10s;    // Well before an idle connection is closed.
+constexpr Duration kBetweenLosses = 5s;  // Hosts that come and go must not hold up repairs for good.
 constexpr int kTicksInMean = 8;
 constexpr uint64_t kBulk = 2 * kBallast;
 
@@ -53,6 +54,9 @@ bool Heartbeats::tick() {
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) extend_lease(*vm->holder());
   }
+  check_outlets_of_the_ailing();
+  if (now - context_.many_lost_at > kBetweenLosses && context_.ports.pulse.just_gone(now) > 1)
+    context_.many_lost_at = now;
   if (now - sent_at_ < timing::kHeartbeat - timing::kTick / 2) return false;
   const bool stalled = now - std::exchange(sent_at_, now) > timing::kHeartbeat + timing::kStall;
   for (const std::string& outlet : context_.ports.outlets.names()) {
@@ -60,17 +64,21 @@ bool Heartbeats::tick() {
     if (now - pings.sent_at >= (pings.unanswered_since ? kPing : timing::kProbe)) ping(outlet, false);
   }
   disk_prompt_ = !context_.disk_stalled();
-  context_.bulk_flows = 0;
+  size_t bulk_flows = 0;
   std::map<HostId, Heartbeat> heartbeats;
   Pulse::Pairs backups;
+  std::set<HostId> siblings;
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) add_backups(backups, vm->holder()->group().record(), context_.self());
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
-    if (vm->holder() != nullptr) context_.bulk_flows += bulk_flows_of(vm->holder()->group(), context_.self());
+    if (vm->holder() != nullptr) bulk_flows += bulk_flows_of(vm->holder()->group(), context_.self());
     if (vm->holder() == nullptr) check_siblings(vm->replica());
-    if (vm->holder() == nullptr) stay_connected(vm->replica());
+    if (vm->holder() == nullptr) note_siblings(vm->replica(), siblings);
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
+  // The delays that they have caused fade as slowly.
+  context_.bulk_flows = std::max(bulk_flows, context_.bulk_flows * 7 / 8);
+  for (const HostId& sibling : siblings) stay_in_touch(sibling, heartbeats);
   context_.ports.pulse.note_partners(backups, now);
   time_links(heartbeats, stalled);
   if (now - store_doubted_at_ < timing::kLongestLease) test_store();
@@ -95,7 +103,8 @@ bool Heartbeats::tick() {
 // A holder on a bad link may get only one question through, so the answer must be ready.
 void Heartbeats::check_siblings(const Replica& replica) {
   const Duration unheard = context_.now() - replica.grants().renewed_at();
-  if (unheard < 2 * timing::kHeartbeat || unheard > timing::kLongestLease) return;
+  const bool ails = replica.grants().holders_condition() >= Condition::ailing;
+  if (!ails && (unheard < 2 * timing::kHeartbeat || unheard > timing::kLongestLease)) return;
   const VmRecord* record = context_.directory.find(replica.meta().name);
   if (record == nullptr) return;
   for (const Member& member : record->members) {
@@ -105,6 +114,22 @@ void Heartbeats::check_siblings(const Replica& replica) {
   store_doubted_at_ = context_.now();
   for (const std::string& outlet : http_outlets_[record->holder]) {
     if (context_.ports.outlets.for_calls(outlet) != nullptr) ping(outlet, true);
+  }
+}
+
+// A VM that left a sick host for one that lacks its outlet would only be handed back.
+void Heartbeats::check_outlets_of_the_ailing() {
+  for (auto& [host, peer] : context_.peers) {
+    peer.outlets_in_reach = peer.pulse.condition >= Condition::ailing;
+    if (!peer.outlets_in_reach) continue;
+    // An earlier answer is not enough, since the holder may be the only host that still reaches it.
+    const auto answers = [this](const std::string& outlet) {
+      ping(outlet, true);
+      return !pings_[outlet].unanswered_since;
+    };
+    for (const std::string& outlet : context_.ports.outlets.names()) peer.outlets_in_reach &= answers(outlet);
+    for (const std::string& outlet : http_outlets_[host])
+      peer.outlets_in_reach &= context_.ports.outlets.for_calls(outlet) != nullptr && answers(outlet);
   }
 }
 
@@ -123,18 +148,24 @@ void Heartbeats::test_store() {
       }));
 }
 
-// Backups need each other only in a failover, and by then one may have no descriptor left for a connection.
-// A probe and its echo use one connection of each kind.
-void Heartbeats::stay_connected(const Replica& replica) {
+void Heartbeats::note_siblings(const Replica& replica, std::set<HostId>& siblings) const {
   const VmRecord* record = context_.directory.find(replica.meta().name);
   if (record == nullptr) return;
   for (const Member& member : record->members) {
-    if (member.host == record->holder || member.host == context_.self()) continue;
-    Time& greeted_at = greeted_at_.try_emplace(member.host, kLongAgo).first->second;
-    if (context_.now() - greeted_at < kGreetEvery) continue;
-    greeted_at = context_.now();
-    context_.send(member.host, DataProbe{});
+    if (member.host != record->holder && member.host != context_.self()) siblings.insert(member.host);
   }
+}
+
+// A VM's backups judge its holder's beats by each other's, whose keys a heartbeat and its answer carry.
+// They need connections only in a failover, but by then one may have no descriptor left. A probe and its echo
+// use one connection of each kind.
+void Heartbeats::stay_in_touch(const HostId& sibling, std::map<HostId, Heartbeat>& heartbeats) {
+  context_.ports.pulse.ask(sibling, context_.now());
+  Time& greeted_at = greeted_at_.try_emplace(sibling, kLongAgo).first->second;
+  if (context_.now() - greeted_at < kGreetEvery) return;
+  greeted_at = context_.now();
+  heartbeats.try_emplace(sibling);
+  context_.send(sibling, DataProbe{});
 }
 
 // Its sender can use little of such a grant, which would still keep the others waiting for its whole length.

@@ -46,7 +46,9 @@ class Heartbeats {
   static void extend_lease(Holder& holder);
   void time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled);
   void check_siblings(const Replica& replica);
-  void stay_connected(const Replica& replica);
+  void check_outlets_of_the_ailing();
+  void note_siblings(const Replica& replica, std::set<HostId>& siblings) const;
+  void stay_in_touch(const HostId& sibling, std::map<HostId, Heartbeat>& heartbeats);
   void test_store();
   void sound(const HostId& host, bool eagerly);
   void ping(const std::string& outlet, bool asked);

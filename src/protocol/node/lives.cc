@@ -34,6 +34,9 @@ Lives::Lives(Context& context, const Recovered& recovered, Hooks hooks)
       damage_(recovered.damage),
       position_at_start_(context.ports.store.position()),
       in_memory_(context.ports.evidence.read()) {
+  // That life's own guests needed no pulse, and had been given only so much of their leases.
+  if (const auto left = context_.ports.evidence.read_grants())
+    grants_end_ = context_.now() + std::max(*left, timing::kGivenAhead);
   context_.disk = identity_.id;
   context_.trouble = kStarting;
   // Before there were eras a disk counted starts that the lease store never saw.
@@ -215,6 +218,8 @@ bool Lives::is_old_copy(const LifeRecord& before) const {
 void Lives::register_after(const LifeRecord& before) {
   const std::string loss = sign_of_loss(before);
   inherited_ = loss.empty() ? evidence_of(before) : std::nullopt;
+  // Only RAM shows that the last life ran on this machine, and so had ended when this daemon started.
+  if (!inherited_ || !in_memory_ || in_memory_->life != before.life) grants_end_.reset();
   if (!loss.empty()) {
     context_.note(EventKind::disk_renewed, loss);
     context_.disk = identity_.id = new_disk_id(context_);
@@ -259,8 +264,10 @@ void Lives::write_if_due() {
   const Time now = context_.now();
   if (now < next_write_) return;
   const bool leaving = stage_ == Stage::stopping && !hooks_.writing();
-  const bool due = (news_ && now >= next_news_) ||
-                   (new_commits_ && commits_paid_until_ < now + (kPromptWrites - 1) * kBetweenNews);
+  const bool due = context_.claims_come_first()
+                       ? new_commits_ && now >= std::max(next_news_, context_.many_lost_at + kBetweenNews)
+                       : (news_ && now >= next_news_) ||
+                             (new_commits_ && commits_paid_until_ < now + (kPromptWrites - 1) * kBetweenNews);
   if (!unwritten_ && (leaving || (stage_ == Stage::living && due)) && context_.leases.in_service()) {
     news_ = false;
     unwritten_ = record_;
@@ -359,8 +366,10 @@ void Lives::begin() {
   began_at_ = context_.now();
   ++introductions_;
   context_.trouble.clear();
+  context_.earlier_grants_end = std::exchange(grants_end_, std::nullopt);
   hooks_.began(inherited_);
   context_.ports.evidence.write(context_.evidence());
+  context_.ports.pulse.keep_evidence_in(&context_.ports.evidence);
   context_.note(EventKind::host_ready,
                 fmt::format("disk {}, life {}; {} replicas are suspect", to_hex(identity_.id.value),
                             context_.life, context_.suspects.size()));

@@ -24,6 +24,8 @@ class Lives {
 
   // The host does not vote (Context::trouble) until its life has begun.
   Lives(Context& context, const Recovered& recovered, Hooks hooks);
+  Lives(const Lives&) = delete;
+  ~Lives() { context_.ports.pulse.keep_evidence_in(nullptr); }
 
   void tick();
   void fail(const std::string& why);
@@ -72,6 +74,7 @@ class Lives {
   std::string damage_;
   const uint64_t position_at_start_;
   const std::optional<Evidence> in_memory_;
+  std::optional<Time> grants_end_;  // Those of the life that left it.
   Stage stage_ = Stage::waiting;
   LifeRecord record_;                    // As last stored.
   std::optional<LifeRecord> unwritten_;  // It is sent again, unchanged, until its outcome is known.

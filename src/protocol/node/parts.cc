@@ -42,6 +42,15 @@ bool is_from_an_edge(const Message& message) {
          std::holds_alternative<network::Attachment>(message);
 }
 
+uint64_t data_in(const Message& message) {
+  if (const auto* pages = std::get_if<CopyPages>(&message)) return pages->changes.size();
+  uint64_t bytes = 0;
+  if (const auto* append = std::get_if<Append>(&message)) {
+    for (const Checkpoint& checkpoint : append->checkpoints) bytes += checkpoint.size();
+  }
+  return bytes;
+}
+
 std::vector<HostSilence> silences_around(const Context& context, const std::vector<VmStatus>& held) {
   std::set<HostId> hosts;
   for (const VmStatus& vm : held) {
@@ -159,7 +168,11 @@ Primary* Node::Parts::primary(VmId id) const {
 void Node::Parts::tick() {
   excuse_stall(context.now());
   ticked_at_ = context.now();
-  for (auto& [host, path] : context.paths) path.tick(ticked_at_);
+  for (auto& [host, path] : context.paths) {
+    path.tick(ticked_at_);
+    if (const uint64_t bytes = path.take_confirmed(); host != context.self()) carried_ += bytes;
+  }
+  context.ports.pulse.note_carried(std::exchange(carried_, 0), ticked_at_);
   // A VM at rest needs only to take up its renewed lease, so it ticks once after each heartbeat.
   const bool all = std::exchange(just_beat_, heartbeats.tick());
   lives.tick();
@@ -250,6 +263,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
   excuse_stall(now);
   // An edge has a thread of its own, so its messages do not show that its host's core is alive.
   if (!is_from_an_edge(message)) context.peers[from].heard_at = now;
+  if (from != context.self()) carried_ += data_in(message);
   const auto with_vm = [&](VmId id, const auto& use) {
     if (Vm* vm = find(id)) use(*vm);
   };

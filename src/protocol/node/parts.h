@@ -57,7 +57,8 @@ class Node::Parts {
   std::map<VmId, Callback<VmRecord>> creating_;
   Lifetime life_;
   Time ticked_at_;
-  Era era_;  // Of the records in the directory.
+  uint64_t carried_ = 0;  // Bytes of data that have crossed the link since then.
+  Era era_;               // Of the records in the directory.
   bool just_beat_ = false;
   std::multimap<VmId, ReplicaStatus> removing_;  // A power cut could still bring these back.
   // See HostReport::dropped. To forget one only makes its name wait for all three hosts.

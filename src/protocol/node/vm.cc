@@ -139,8 +139,9 @@ void Vm::on(const HostId& from, const Ask& ask) {
                          (replica_.meta().promised == released_ ||
                           (record()->holder == context_.self() && record()->generation == released_));
   const bool let_go = !holder_silent() && !holder_ && !offer_ && held_last;
-  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), holder_silent() || let_go,
-                                able() && !let_go, replica_.freshness(), replica_.suspect()});
+  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(),
+                                holder_silent() || watchdog_.holder_sick() || let_go, able() && !let_go,
+                                replica_.freshness(), replica_.suspect()});
   if (const VmRecord* known = record(); known != nullptr && !holder_) watchdog_.on_asked(from, *known);
 }
 

@@ -31,6 +31,7 @@ void Watchdog::excuse(Duration stall) {
 }
 
 void Watchdog::forget_answers() {
+  sick_ = false;
   since_.reset();
   answers_.clear();
   lose_quorum();
@@ -41,13 +42,34 @@ void Watchdog::lose_quorum() {
   if (std::exchange(others_served_by_, std::nullopt)) quorum_.renew();
 }
 
+// Where all links are narrow, a holder's own VMs could be what fills its link. A sounding shows that.
+bool Watchdog::backups_would_do_better(const VmRecord& record) const {
+  const Time now = context_.now();
+  const HostId& holder = local_.meta().promised_to;
+  const auto is_fit = [&](const Member& member) {
+    if (member.host == context_.self()) return !member.out;
+    const Peer& peer = context_.peers[member.host];
+    return member.host == holder ||
+           (peer.pulse.condition == Condition::well && now - peer.link.echoed_at() < flow::kAbsent &&
+            peer.link.delay(now) < LinkLoad::kRoomySounding);
+  };
+  return record.members.size() == kReplicas && std::ranges::all_of(record.members, is_fit) &&
+         context_.peers[holder].outlets_in_reach && context_.leases.reachable();
+}
+
 void Watchdog::tick(const VmRecord& record) {
   const Time now = context_.now();
-  if (!holder_silent()) return forget_answers();
+  // A claimant that has yet to be heard gets its time, whatever ails the holder before it.
+  const bool held_off = now < not_before_ && local_.grants().renewed_at() <= held_off_at_;
+  sick_ = local_.grants().holders_condition() == Condition::sick && !held_off &&
+          (sick_ || backups_would_do_better(record));
+  if (!wants_new_holder()) return forget_answers();
   if (!since_) {
     since_ = now;
     local_.note(EventKind::suspected, record.generation,
-                fmt::format("{}: {}", record.holder, local_.grants().why_unheard()));
+                fmt::format("{}: {}", record.holder,
+                            sick_ ? "its beats are late or missing, and those of other hosts are not"
+                                  : local_.grants().why_unheard()));
   }
   const bool member = record.has_member(context_.self(), local_.id());
   if (!member || (now - *since_ > kEager && now - asked_at_ < timing::kRetry)) return;
@@ -138,7 +160,7 @@ bool Watchdog::others_had_the_store() {
 
 bool Watchdog::should_claim(const VmRecord& record) {
   const AskAnswer* own = answer_of({context_.self(), local_.id()});
-  if (own == nullptr || !own->holder_silent || !holder_silent()) {
+  if (own == nullptr || !own->holder_silent || !wants_new_holder()) {
     lose_quorum();
     return false;
   }
@@ -159,7 +181,7 @@ bool Watchdog::should_claim(const VmRecord& record) {
       continue;
     }
     ++agree;
-    if (merit(member.host, *answer) > merit(context_.self(), *own)) ++better;
+    if (answer->holder_silent && merit(member.host, *answer) > merit(context_.self(), *own)) ++better;
   }
   if (2 * agree <= record.members.size() ||
       !is_quorum(record.members, std::bind_front(&Watchdog::standing, this))) {

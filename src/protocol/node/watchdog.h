@@ -1,4 +1,4 @@
-// The first step of a failover: decides when this host should claim a VM whose holder has gone silent.
+// The first step of a failover: decides when this host should claim a VM whose holder is silent or sick.
 #pragma once
 
 #include "protocol/records/quorum.h"
@@ -11,7 +11,12 @@ class Watchdog {
   Watchdog(Context& context, const Replica& local) : context_(context), local_(local) {}
 
   bool holder_silent() const { return context_.now() >= deadline(); }
-  bool at_ease(Time now) const { return !since_ && now < local_.granted_until(); }
+  // It is still heard, but the VM would do better with its backups.
+  bool holder_sick() const { return sick_; }
+  bool holder_ails() const { return local_.grants().holders_condition() >= Condition::ailing; }
+  bool at_ease(Time now) const {
+    return !since_ && now < local_.granted_until() && local_.grants().holders_condition() != Condition::sick;
+  }
   // Gives another host, or this one after a stall, until then to be heard.
   void hold_off(Time until);
   void stop_holding_off() { not_before_ = kLongAgo; }
@@ -37,6 +42,8 @@ class Watchdog {
   };
 
   Time deadline() const;
+  bool wants_new_holder() const { return sick_ || holder_silent(); }
+  bool backups_would_do_better(const VmRecord& record) const;
   bool others_had_the_store();
   void lose_quorum();
   bool answers_late(const Member& member) const;
@@ -49,6 +56,7 @@ class Watchdog {
   const Replica& local_;
   Time not_before_ = kLongAgo;
   Time held_off_at_ = kLongAgo;
+  bool sick_ = false;
   std::optional<Time> since_;
   Time asked_at_ = kLongAgo;
   bool asked_back_ = false;  // Since the last tick.

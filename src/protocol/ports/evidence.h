@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace keel {
 
@@ -26,6 +27,11 @@ class EvidenceKeeper {
   virtual std::optional<Evidence> read() = 0;
   virtual void write(const Evidence& evidence) = 0;
   virtual void advance(uint64_t position) = 0;  // Cheap enough for every acknowledgement.
+
+  // No lease that the life of `read` granted outlasted it by more than this. Nothing if that is not known.
+  virtual std::optional<Duration> read_grants() = 0;
+  // For the life that was last written, until the next `write`. Another thread may call it.
+  virtual void note_grants(Duration left) = 0;
 };
 
 }  // namespace keel

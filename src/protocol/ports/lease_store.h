@@ -18,7 +18,8 @@ struct Entry {
 
 struct Swapped {
   bool done = false;
-  Entry now;  // What the key holds after the attempt, whether or not it was done.
+  Entry now;                // What the key holds after the attempt, whether or not it was done.
+  std::vector<Entry> read;  // See `swap_and_read`.
 };
 
 // A linearizable key-value store. Every call is answered within about two seconds, perhaps with an error.
@@ -39,6 +40,12 @@ class LeaseStore {
   // value stands for a missing key.
   virtual void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                        std::optional<std::string> value, Callback<Swapped> done) = 0;
+  // The same, and in the same step, just after it, reads `keys`. A store that cannot gives none of them.
+  virtual void swap_and_read(std::vector<Entry> conditions, std::string key, Revision expected,
+                             std::optional<std::string> value, const std::vector<std::string>& /*keys*/,
+                             Callback<Swapped> done) {
+    swap_if(std::move(conditions), std::move(key), expected, std::move(value), std::move(done));
+  }
   // Names the cluster that gave the latest answer.
   virtual uint64_t cluster() const = 0;
 };

@@ -64,10 +64,12 @@ void Directory::read_floor(Callback<Generation> done) {
 }
 
 void Directory::swap(const VmRecord& next, Callback<VmRecord> done, std::vector<Entry> conditions) {
-  leases_.swap_if(
+  const Known known = known_of(next.name, nullptr);
+  const bool claims = known.vm == next.id && next.generation > known.generation;
+  leases_.swap_with_lives(
       std::move(conditions), vm_key(next.name), next.revision, encode_record(next),
-      life_.guard([this, known = known_of(next.name, nullptr),
-                   done = std::move(done)](const Result<Swapped>& swapped) {
+      claims ? next.hosts() : std::vector<HostId>{},
+      life_.guard([this, known, done = std::move(done)](const Result<Swapped>& swapped) {
         done(swapped ? take(swapped->now, known)
                      : fail(Errc::unknown, "no answer from the lease store: {}", swapped.error().message));
       }));

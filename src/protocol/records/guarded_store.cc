@@ -28,10 +28,19 @@ void GuardedStore::list(std::string prefix, Callback<std::vector<Entry>> done) {
   guarded(prefix, std::move(done), [this, prefix](auto answer) { raw_.list(prefix, std::move(answer)); });
 }
 
-// A restored store uses revisions again, so a write that lands late could match one by chance. It cannot
-// match the seal of a rebuilt store. Nor can a host join unseen while the cluster's level is being raised.
 void GuardedStore::swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                            std::optional<std::string> value, Callback<Swapped> done) {
+  swap_with_lives(std::move(conditions), key, expected, value, {}, std::move(done));
+}
+
+// A restored store uses revisions again, so a write that lands late could match one by chance. It cannot
+// match the seal of a rebuilt store. Nor can a host join unseen while the cluster's level is being raised.
+void GuardedStore::swap_with_lives(std::vector<Entry> conditions, const std::string& key, Revision expected,
+                                   const std::optional<std::string>& value, const std::vector<HostId>& hosts,
+                                   Callback<Swapped> done) {
+  std::vector<std::string> keys;
+  if (!hosts.empty()) keys = {kSealKey, life_key(self_)};
+  std::ranges::transform(hosts, std::back_inserter(keys), life_key);
   const bool sealed = key.starts_with(kVmKeyPrefix) || key.starts_with(kLifeKeyPrefix) ||
                       (key.starts_with(kHostKeyPrefix) && in_service());
   guarded(key, std::move(done), [=, this](const Callback<Swapped>& answer) {
@@ -45,17 +54,53 @@ void GuardedStore::swap_if(std::vector<Entry> conditions, std::string key, Revis
     };
     std::vector<Entry> all = conditions;
     if (sealed && !intact_seal_.key.empty()) all.push_back(intact_seal_);
-    raw_.swap_if(std::move(all), key, expected, value,
-                 lifetime_.guard([=, this, seal = intact_seal_.revision](Result<Swapped> swapped) {
-                   if (!swapped || swapped->done || swapped->now.revision != expected)
-                     return answer(std::move(swapped));
-                   check({}, [=, this](const Result<>& sound) {
-                     // Then it is the caller's own condition that has failed.
-                     const bool same_seal = sound && intact_seal_.revision == seal && !conditions.empty();
-                     same_seal ? answer(swapped) : seal_changed(sound);
-                   });
-                 }));
+    raw_.swap_and_read(std::move(all), key, expected, value, keys,
+                       lifetime_.guard([=, this, seal = intact_seal_.revision,
+                                        asked_at = clock_.now()](Result<Swapped> swapped) {
+                         if (!swapped || swapped->done || swapped->now.revision != expected) {
+                           if (swapped && take_lives(hosts, swapped->read, asked_at))
+                             with_lives_ = {key, swapped->now.revision, hosts};
+                           answer(std::move(swapped));
+                           return with_lives_.reset();
+                         }
+                         check({}, [=, this](const Result<>& sound) {
+                           // Then it is the caller's own condition that has failed.
+                           const bool same_seal =
+                               sound && intact_seal_.revision == seal && !conditions.empty();
+                           same_seal ? answer(swapped) : seal_changed(sound);
+                         });
+                       }));
   });
+}
+
+bool GuardedStore::lives_came_with(const VmRecord& record, const HostId& host) const {
+  if (!with_lives_) return false;
+  const auto& [key, revision, hosts] = *with_lives_;
+  return key == vm_key(record.name) && revision == record.revision && std::ranges::count(hosts, host) > 0;
+}
+
+// `read` has the seal, this host's record, and then those of `hosts`. Anything unusual is left to a check.
+bool GuardedStore::take_lives(const std::vector<HostId>& hosts, const std::vector<Entry>& read,
+                              Time asked_at) {
+  if (read.empty() || !in_service() || doubt_ || seal_->cluster != raw_.cluster() ||
+      std::tie(read[0].value, read[0].revision) != std::tie(intact_seal_.value, intact_seal_.revision))
+    return false;
+  const Result<LifeRecord> own = decode_life(read[1]);
+  if (!own || own->serial < expected_ || own->life != own_.life) return false;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const Result<LifeRecord> record = hosts[index] == self_ ? own : decode_life(read[2 + index]);
+    if (!record || record->life < peers_[hosts[index]].life) return false;
+    take_life(hosts[index], *record, asked_at);
+  }
+  return true;
+}
+
+// Of two reads that overlapped, the one that is answered last may be the older.
+void GuardedStore::take_life(const HostId& host, const LifeRecord& record, Time asked_at) {
+  peers_[host].learn(record.life, record.lost);
+  Notes& notes = notes_[host];
+  if (notes.read_at < asked_at || record.serial >= notes.serial)
+    notes = {record.serial, clock_.now(), record.commits};
 }
 
 // A write may reach an old store before this host knows of it. The rebuild writes over it.
@@ -86,10 +131,10 @@ Result<> GuardedStore::in_service() const {
 }
 
 std::optional<Position> GuardedStore::lone_commit(const HostId& host, VmId vm) const {
-  const auto all = commits_.find(host);
-  if (all == commits_.end()) return std::nullopt;
-  const auto found = all->second.find(vm);
-  return found == all->second.end() ? std::nullopt : std::optional(found->second);
+  const auto all = notes_.find(host);
+  if (all == notes_.end()) return std::nullopt;
+  const auto found = all->second.commits.find(vm);
+  return found == all->second.commits.end() ? std::nullopt : std::optional(found->second);
 }
 
 void GuardedStore::tick() {
@@ -197,10 +242,7 @@ void GuardedStore::judge() {
   }
   if (!sign.empty() || lowered)
     raw_.swap(kSealKey, round.seal.revision, encode_seal(seal), [](const Result<Swapped>&) {});
-  for (const auto& [host, record] : round.lives) {
-    peers_[host].learn(record.life, record.lost);
-    commits_[host] = record.commits;
-  }
+  for (const auto& [host, record] : round.lives) take_life(host, record, round.began);
   seal_ = seal;
   seal_revision_ = round.seal.revision;
   if (in_service()) intact_seal_ = round.seal;

@@ -24,6 +24,12 @@ class GuardedStore final : public LeaseStore {
   void list(std::string prefix, Callback<std::vector<Entry>> done) override;
   void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                std::optional<std::string> value, Callback<Swapped> done) override;
+  // For a claim, which would otherwise be followed by a check of `hosts`: see `lives_came_with`.
+  void swap_with_lives(std::vector<Entry> conditions, const std::string& key, Revision expected,
+                       const std::optional<std::string>& value, const std::vector<HostId>& hosts,
+                       Callback<Swapped> done);
+  // Only while such a swap's answer is being given, and only if that was as good as a check after it.
+  bool lives_came_with(const VmRecord& record, const HostId& host) const;
   uint64_t cluster() const override { return raw_.cluster(); }
 
   void tick();
@@ -65,8 +71,17 @@ class GuardedStore final : public LeaseStore {
     std::map<HostId, LifeRecord> lives;
   };
 
+  // From a host's record.
+  struct Notes {
+    uint64_t serial = 0;
+    Time read_at = kLongAgo;
+    LoneCommits commits;
+  };
+
   template <class T, class Call>
   void guarded(const std::string& key, Callback<T> done, Call call);
+  bool take_lives(const std::vector<HostId>& hosts, const std::vector<Entry>& read, Time asked_at);
+  void take_life(const HostId& host, const LifeRecord& record, Time asked_at);
   void begin_round();
   void read_all();
   void read(const std::string& key, bool confirming, Callback<Entry> done);
@@ -85,7 +100,8 @@ class GuardedStore final : public LeaseStore {
   std::optional<Seal> seal_;
   Entry intact_seal_;  // The latest, as stored.
   LifeRecord own_;
-  std::map<HostId, LoneCommits> commits_;
+  std::map<HostId, Notes> notes_;
+  std::optional<std::tuple<std::string, Revision, std::vector<HostId>>> with_lives_;
   bool reachable_ = false;
   Time checked_at_ = kLongAgo;
   Time next_check_ = kLongAgo;

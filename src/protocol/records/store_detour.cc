@@ -29,9 +29,15 @@ void StoreDetour::list(std::string prefix, Callback<std::vector<Entry>> done) {
 
 void StoreDetour::swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                           std::optional<std::string> value, Callback<Swapped> done) {
+  swap_and_read(std::move(conditions), std::move(key), expected, std::move(value), {}, std::move(done));
+}
+
+void StoreDetour::swap_and_read(std::vector<Entry> conditions, std::string key, Revision expected,
+                                std::optional<std::string> value, const std::vector<std::string>& keys,
+                                Callback<Swapped> done) {
   if (!is_in_use() || !value || !key.starts_with(kVmKeyPrefix))
-    return direct_.swap_if(std::move(conditions), std::move(key), expected, std::move(value),
-                           std::move(done));
+    return direct_.swap_and_read(std::move(conditions), std::move(key), expected, std::move(value), keys,
+                                 std::move(done));
   relay({.key = std::move(key),
          .value = std::move(value),
          .expected = expected,

@@ -19,6 +19,9 @@ class StoreDetour final : public LeaseStore {
   // Only a VM's record is written by the detour. A host that needs one must not become the controller.
   void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                std::optional<std::string> value, Callback<Swapped> done) override;
+  void swap_and_read(std::vector<Entry> conditions, std::string key, Revision expected,
+                     std::optional<std::string> value, const std::vector<std::string>& keys,
+                     Callback<Swapped> done) override;
   uint64_t cluster() const override { return direct_.cluster(); }
 
   void go_through(const HostId& host);  // For a moment, so call it for as long as it is needed.

@@ -1,6 +1,12 @@
 #include "protocol/replica/grants.h"
 
 namespace keel {
+namespace {
+
+// A holder that is alive has found a restarted replica by then.
+constexpr Duration kToFindRestarted = 3 * timing::kHeartbeat;
+
+}  // namespace
 
 Terms grant_pulse(Context& context, const HostId& holder, Life life, std::optional<Duration> wanted) {
   if (holder == context.self()) return {timing::kLease};
@@ -10,13 +16,19 @@ Terms grant_pulse(Context& context, const HostId& holder, Life life, std::option
 }
 
 void Grants::assume_longest() {
-  assume_renewed();
+  if (context_.earlier_grants_end) {
+    fixed_until_ = *context_.earlier_grants_end;
+    heard_until_ = context_.now() + kToFindRestarted;
+  } else {
+    assume_renewed();
+  }
   earlier_until_ = fixed_until_;
 }
 
 // A takeover can be under way while the assumed grant runs out, so suspicion does not wait for all of it.
 void Grants::assume_renewed() {
   fixed_until_ = context_.now() + timing::kLongestLease;
+  context_.ports.pulse.answer_for_grants(timing::kLongestLease, context_.now());
   heard_until_ = std::max(heard_until_, context_.now() + timing::kLease);
 }
 

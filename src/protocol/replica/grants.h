@@ -9,7 +9,8 @@ class Grants {
  public:
   explicit Grants(Context& context) : context_(context) {}
 
-  // Grants are not stored, so a restart assumes the worst: the longest, made just now, to any generation.
+  // Grants are not stored, so a restart assumes the worst that its evidence allows: without any, the longest,
+  // made just now, to any generation.
   void assume_longest();
   void assume_renewed();  // The same, for the promised generation only.
   // Both are for the promised generation. `terms` are what the pulse has just granted to that life.
@@ -23,6 +24,9 @@ class Grants {
   // Until then its holder counts as heard. Only `earlier_until` says when a guest has surely stopped.
   Time until() const;
   std::string why_unheard() const;
+  Condition holders_condition() const {
+    return pulsed_ ? pulsed_->peer->pulse.condition : Condition::unknown;
+  }
   Time renewed_at() const { return renewed_at_; }
   Time earlier_until() const { return earlier_until_; }
   // The latest unbroken time for which this replica knows that the guest had its lease.

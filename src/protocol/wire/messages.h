@@ -71,6 +71,10 @@ struct Beat {
   Terms terms;
   bool last = false;  // That life and all its guests have ended.
   std::vector<Invitation> invitations;
+  // For the receiver's chart of the sender (lease/chart.h).
+  bool has_no_excuse =
+      false;            // For late or missing beats, such as a firewall or a short wait for a processor.
+  bool loaded = false;  // Its link carries so much that queues are to be expected.
 
   bool operator==(const Beat&) const = default;
 };

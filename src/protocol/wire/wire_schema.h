@@ -150,7 +150,7 @@ KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), 
             (71, heard_hosts), (130, delays), (280, clock));
 KEEL_FIELDS(Sounding, (1, sent_at), (2, echo), (3, ballast));
 KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last),
-            (313, invitations));
+            (313, invitations), (690, has_no_excuse), (691, loaded));
 KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
 KEEL_FIELDS(AskAnswer, (1, vm), (2, asked_at), (3, replica), (4, holder_silent), (5, able), (6, freshness),
             (7, suspect));
