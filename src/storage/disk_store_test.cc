@@ -538,8 +538,7 @@ TEST_F(StoreTest, ASweepThatIsBehindHoldsUpOnlyTheReplicaThatOutranIt) {
   std::mt19937_64 random(1);
   const Checkpoint scattered = ModelImages().mutate(random, {Generation{1}, 1}, 4000, kLarge);
   ASSERT_TRUE(append(scattered, kHeavy));
-  store->apply(kHeavy, scattered, [] {});
-  store->save(test_meta(), [] {});
+  store->apply(kHeavy, scattered, [&] { store->save(test_meta(), [] {}); });
   while (store->stats().index_bytes <= options.settings.memory) ASSERT_TRUE(step());
   std::map<VmId, uint64_t> index_when_durable;
   for (const auto& [vm, number] : {std::pair(kHeavy, 2), {kVm, 1}}) {

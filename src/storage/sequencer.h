@@ -29,11 +29,7 @@ class Sequencer {
   void advance();
   void finished(Kind kind);
 
-  // Between these it is not idle.
-  void hold() { held_ = true; }
-  void release() { held_ = false; }
-
-  bool idle() const { return arrived_.empty() && !busy() && !held_; }
+  bool idle() const { return arrived_.empty() && !busy(); }
 
  private:
   struct Step {
@@ -48,7 +44,6 @@ class Sequencer {
   std::deque<Step> on_images_;  // The first is under way.
   size_t logging_ = 0;
   bool alone_ = false;
-  bool held_ = false;
 };
 
 }  // namespace keel::storage

@@ -126,23 +126,18 @@ void Replica::apply_next() {
   parts_.contents.mark_applied(vm_);
 }
 
-// It only changes the index in memory, so it needs no worker.
+// It only changes the index in memory, so it needs no worker. Reads, exports and copies wait for it.
 void Replica::apply(const Checkpoint& checkpoint, Done done) {
-  order_.add(Kind::at_once, [this, life = life_, checkpoint, done = std::move(done)] {
+  auto apply = [this, life = life_, position = checkpoint.position,
+                then = finishing(Kind::images, std::move(done))] {
     if (!life->doomed) {
-      KEEL_ASSERT(!durable().log.empty() && durable().log.front().checkpoint.position == checkpoint.position);
+      KEEL_ASSERT(!durable().log.empty() && durable().log.front().checkpoint.position == position);
       apply_next();
     }
-    applied_.push_back(done);
-    if (applied_.size() > 1) return;
-    order_.hold();
-    parts_.disk.after({}, [this] {
-      const std::vector<Done> callbacks = std::exchange(applied_, {});
-      order_.release();
-      for (const Done& callback : callbacks) {
-        if (callback) callback();
-      }
-    });
+    then();
+  };
+  order_.add(Kind::images, [this, asked_at = parts_.disk.now(), apply = std::move(apply)]() mutable {
+    parts_.applies.add(asked_at, std::move(apply));
   });
 }
 

@@ -1,6 +1,7 @@
 // The calls made on one VM's replica, in their order.
 #pragma once
 
+#include "storage/segments/apply_queue.h"
 #include "storage/segments/reading.h"
 #include "storage/segments/sweeper.h"
 #include "storage/sequencer.h"
@@ -17,6 +18,7 @@ class Replica {
     Pool& pool;
     Writer& writer;
     Sweeper& sweeper;
+    ApplyQueue& applies;
     Contents& contents;
     const Settings& settings;
   };
@@ -79,7 +81,6 @@ class Replica {
   std::shared_ptr<Life> life_;
   Sequencer order_;
   bool mending_key_ = false;
-  std::vector<Done> applied_;  // The callbacks of `apply` that are about to run.
 };
 
 }  // namespace keel::storage::segments

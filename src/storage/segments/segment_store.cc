@@ -383,7 +383,8 @@ class SegmentStore final : public DiskStore {
   Pool pool_;
   Writer writer_;
   Sweeper sweeper_;
-  const Replica::Parts parts_{disk_, pool_, writer_, sweeper_, contents_, settings_};
+  ApplyQueue applies_{disk_};
+  const Replica::Parts parts_{disk_, pool_, writer_, sweeper_, applies_, contents_, settings_};
   std::map<VmId, Replica> replicas_;
   const uint64_t first_sequence_;
   Readings readings_;
