@@ -215,6 +215,28 @@ TEST_F(Directory, BlocksThatWereReservedBeforeARestartCanBeWrittenOnAFullVolume)
   }).join();
 }
 
+TEST_F(Directory, AGrowthNeverCutsOffAnotherThatRunsBesideIt) {
+  constexpr uint64_t kThreads = 4;
+  constexpr uint64_t kEach = 2000;
+  const auto files = open_posix_file_system(root).value();
+  const auto file = files->open("data", Access::write).value();
+  std::atomic<uint64_t> next = 0;
+  std::atomic<uint64_t> cut_off = 0;
+  const auto grow = [&] {
+    for (uint64_t count = 0; count < kEach; ++count) {
+      const uint64_t offset = next.fetch_add(kBlockSize);
+      EXPECT_TRUE(file->reserve(offset, kBlockSize));
+      cut_off += file->size().value() < offset + kBlockSize ? 1 : 0;
+    }
+  };
+  {
+    std::array<std::jthread, kThreads> threads;
+    for (std::jthread& thread : threads) thread = std::jthread(grow);
+  }
+  EXPECT_EQ(cut_off, 0);
+  EXPECT_EQ(file->size().value(), kThreads * kEach * kBlockSize);
+}
+
 // The volume is mounted only for this process, and goes with it.
 class DirectoryOnXfs : public Directory {
  protected:

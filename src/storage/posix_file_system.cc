@@ -28,6 +28,9 @@ namespace {
 
 // A commit waits for the direct write that the device is busy with, so long ones go in pieces.
 constexpr size_t kDirectPiece = 512 * KiB;
+// Every write to a file waits while blocks are set aside for it, which takes a millisecond for a few MiB on
+// some file systems. So that goes in pieces too.
+constexpr uint64_t kReservedAtOnce = 128 * KiB;
 // More calls of `write_durably` than this take turns.
 constexpr size_t kDurableWriters = 8;
 // A daemon that was just killed keeps its lock until its last write returns.
@@ -133,9 +136,12 @@ class PosixFile final : public File {
   }
 
   Result<> reserve(uint64_t offset, uint64_t size) override {
-    KEEL_TRY(allocate(offset / kBlockSize, round_up_to_block(offset + size) / kBlockSize));
-    return this->size().and_then(
-        [&](uint64_t now) { return now < offset + size ? resize(offset + size) : Result<>{}; });
+    const uint64_t end = offset + size;
+    for (uint64_t at = offset; at < end; at += kReservedAtOnce)
+      KEEL_TRY(
+          allocate(at / kBlockSize, round_up_to_block(std::min(at + kReservedAtOnce, end)) / kBlockSize));
+    const std::lock_guard lock(growing_);
+    return this->size().and_then([&](uint64_t now) { return now < end ? resize(end) : Result<>{}; });
   }
 
   Result<> discard(uint64_t offset, uint64_t size) override {
@@ -274,6 +280,7 @@ class PosixFile final : public File {
   const std::filesystem::path path_;
   const bool direct_;
   SyncingDescriptors syncing_;
+  std::mutex growing_;  // Or the shorter of two growths could end last, and cut the other off.
   std::mutex allocating_;
   std::vector<bool> allocated_;  // The blocks that this object knows the file to have.
 };
