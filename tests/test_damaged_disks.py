@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from data_files import changed_blocks, flip_bit, overwrite, read_data
 from harness import BUILD, wait_for
 from harness.cluster import run
 from test_old_lease_store import rebuild
@@ -47,12 +48,11 @@ def destroy_log(cluster, host):
 
 def flip_a_bit(cluster, host, share):
     """That far into the blocks that the host has filled."""
-    with open(data_of(cluster, host) / "data", "r+b") as file:
-        data = file.read()
-        filled = [at for at in range(0, len(data), BLOCK) if data.count(0, at, at + BLOCK) < 40]
-        assert filled
-        at = file.seek(filled[int(len(filled) * share)] + BLOCK // 2)
-        file.write(bytes([data[at] ^ 1]))
+    filled = [(file, at) for file, data in read_data(data_of(cluster, host)).items()
+              for at in range(0, len(data), BLOCK) if data.count(0, at, at + BLOCK) < 40]
+    assert filled
+    file, at = filled[int(len(filled) * share)]
+    flip_bit(file, at + BLOCK // 2)
 
 
 def test_two_old_disks_undo_no_noted_commit_after_a_move(start_cluster):
@@ -97,16 +97,12 @@ def test_an_old_disk_and_a_few_bad_blocks_undo_no_commit(start_cluster):
     cluster.send("counter", "count")
     cluster.dev("kill", "h3", "lease-store")
     snapshot = cluster.dev("snapshot", "h1")["snapshot"]
-    log = data_of(cluster, "h2") / "data"
-    before = log.read_bytes()
+    before = read_data(data_of(cluster, "h2"))
     confirmed = [int(cluster.send("counter", "count", via=["h1"])) for _ in range(5)][-1]
     cluster.dev("kill", "h1", "h2")
     cluster.dev("kill", "h1", restore=snapshot)
-    with open(log, "r+b") as file:
-        new = [at for at in range(0, len(before), BLOCK) if file.read(BLOCK) != before[at:at + BLOCK]]
-        for at in new:  # About five.
-            file.seek(at)
-            file.write(bytes(BLOCK))
+    for file, at in changed_blocks(before):  # About five.
+        overwrite(file, at, bytes(BLOCK))
     heal(cluster)
     await_pause_for_damage(cluster)
     cluster.recover("counter")

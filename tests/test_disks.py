@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from data_files import changed_blocks, flip_bit, overwrite, read_data
 from harness import BUILD, CommandFailed, Teller, tally, wait_for
 
 MEMBERS = ["h1", "h2", "h3"]
@@ -21,29 +22,22 @@ def replicas_are_equal(cluster, vm):
     return all(one["stable"] and one["digests"] == replicas[0]["digests"] for one in replicas)
 
 
-def changed_blocks(before, after):
-    """The offsets of the blocks that were written in between."""
-    before = before.ljust(len(after), b"\0")
-    return [at for at in range(0, len(after), 4096) if before[at:at + 4096] != after[at:at + 4096]]
-
-
 @pytest.mark.parametrize("host, space", [("h1", "disk"), ("h2", "memory")])
 def test_the_scrub_finds_rot_and_a_peer_repairs_it(start_cluster, host, space):
     cluster = start_cluster(hosts=3, racks=3)
     cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
-    data = Path(cluster.servers[host]["data"]) / "data"
+    folder = cluster.servers[host]["data"]
     written = {}
     for image, request in (("memory", "scribble 0 100 1 4096 1"), ("disk", "write 0 0 100")):
         wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-        before = data.read_bytes()
+        before = read_data(folder)
         cluster.send("vm", request)
         wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-        written[image] = changed_blocks(before, data.read_bytes())
+        written[image] = changed_blocks(before)
     digest = int(cluster.send("vm", "digest 0 100"))
 
-    with data.open("r+b") as file:
-        file.seek(written[space][len(written[space]) // 2] + 2000)
-        file.write(b"rot")
+    file, at = written[space][len(written[space]) // 2]
+    overwrite(file, at + 2000, b"rot")
     wait_for(lambda: cluster.events(kind="replica_damaged", host=host), "the scrub", timeout=90)
     cluster.wait_until_protected("vm")
     wait_for(lambda: replicas_are_equal(cluster, "vm"), "the repair")
@@ -59,15 +53,14 @@ def test_an_export_that_meets_rot_waits_for_the_mending_and_succeeds(start_clust
     cluster.send("vm", "scribble 0 100 1 4096 1")
     for block in range(0, 10_000, 100):  # So many that the scrub is unlikely to be first.
         cluster.send("vm", f"write {block} 0 100")
-    data = Path(cluster.servers["h1"]["data"]) / "data"
+    folder = cluster.servers["h1"]["data"]
     wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-    before = data.read_bytes()
+    before = read_data(folder)
     cluster.send("vm", "write 10000 0 100")
     wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-    with data.open("r+b") as file:
-        written = changed_blocks(before, data.read_bytes())
-        file.seek(written[len(written) // 2] + 2000)
-        file.write(b"rot")
+    written = changed_blocks(before)
+    file, at = written[len(written) // 2]
+    overwrite(file, at + 2000, b"rot")
     cluster.keel("vm", "export", "vm", tmp_path / "export", host="h1")
     assert cluster.events(kind="replica_damaged", host="h1")
 
@@ -77,18 +70,17 @@ def test_a_sole_survivor_with_a_bad_page_is_refused_until_the_page_is_right(star
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
     cluster.send("vm", "scribble 0 100 1 4096 1")
-    data = Path(cluster.servers["h1"]["data"]) / "data"
+    folder = cluster.servers["h1"]["data"]
     wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-    before = data.read_bytes()
+    before = read_data(folder)
     cluster.send("vm", "write 0 0 100")
     wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-    written = changed_blocks(before, data.read_bytes())
+    written = changed_blocks(before)
     digest = cluster.send("vm", "digest 0 100")
 
     def flip():
-        with data.open("r+b") as file:
-            at = written[len(written) // 2] + 2000
-            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+        file, at = written[len(written) // 2]
+        flip_bit(file, at + 2000)
     cluster.dev("kill", "h2", "h3", wipe=True)
     cluster.wait_for_vm("vm", lambda vm: vm["state"] == "paused", via=["h1"])
     with ThreadPoolExecutor() as pool:
@@ -141,11 +133,11 @@ def test_an_unreadable_block_is_repaired_and_costs_no_other_vm_anything(start_cl
     kept = cluster.send("other", "digest 0 100")
     cluster.send("vm", "scribble 0 100 1 4096 1")
     wait_for(lambda: replicas_are_equal(cluster, "vm") and replicas_are_equal(cluster, "other"), "the images")
-    data = Path(cluster.servers[host]["data"]) / "data"
-    before = data.read_bytes()
+    folder = cluster.servers[host]["data"]
+    before = read_data(folder)
     cluster.send("vm", "write 0 0 100")
     wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
-    written = changed_blocks(before, data.read_bytes())
+    written = changed_blocks(before)
     digest = cluster.send("vm", "digest 0 100")
     if found_by == "guest":  # So that its runner has no copy of the block.
         cluster.keel("vm", "move", "vm", to="h3")
@@ -153,7 +145,7 @@ def test_an_unreadable_block_is_repaired_and_costs_no_other_vm_anything(start_cl
     if found_by == "start":
         cluster.dev("kill", host)
 
-    spoil(cluster, host, data, written[len(written) // 2])
+    spoil(cluster, host, *written[len(written) // 2])
     if found_by == "start":
         cluster.dev("restart", host)
     if found_by == "guest":
@@ -194,7 +186,9 @@ def test_a_new_cluster_stores_nothing_in_the_older_format(start_cluster):
     for host in MEMBERS:
         cluster.get("/readyz", via=[host])
         root = Path(cluster.servers[host]["data"]) / "root-a"
-        assert root.read_bytes()[:16] == b"KEELROOT" + struct.pack("<Q", 4)
+        # Formats 4 and 5 store the same bytes, and a store takes one after the other.
+        assert struct.unpack_from("<8sQ", root.read_bytes()) in [(b"KEELROOT", 4), (b"KEELROOT", 5)]
+        wait_for(lambda: struct.unpack_from("<8sQ", root.read_bytes()) == (b"KEELROOT", 5), "format 5")
 
 
 def test_only_the_owner_can_read_a_hosts_data(cluster):
@@ -269,15 +263,13 @@ def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_c
     cluster.send("vm", "count")
     time.sleep(1)
     folder = Path(cluster.servers["h2"]["data"])
-    before = (folder / "data").read_bytes()
+    before = read_data(folder)
     cluster.send("vm", "count")
     replicas = cluster.get("/v1/vms/vm", via=["h1"])["replicas"] if twins == "kept" else []
     cluster.dev("kill", "h2")
     cluster.dev("kill", "h1")
-    with (folder / "data").open("r+b") as data:
-        for offset in changed_blocks(before, data.read()):
-            data.seek(offset)
-            data.write(b"rot" * 20)
+    for file, offset in changed_blocks(before):
+        overwrite(file, offset, b"rot" * 20)
     if twins == "lost":
         os.truncate(folder / "acknowledged", 4096)
     cluster.dev("restart", "h2")

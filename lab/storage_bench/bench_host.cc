@@ -28,7 +28,7 @@ Recovered BenchHost::open() {
   auto opened = open_directory(directory_, io_.get_executor(), options);
   if (!opened) throw std::runtime_error(opened.error().message);
   store_ = std::move(opened->store);
-  store_->allow_level(kSeventhLevel);
+  store_->allow_level(kNinthLevel);
   return std::move(opened->recovered);
 }
 

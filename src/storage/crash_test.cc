@@ -52,7 +52,8 @@ enum class Variant : uint8_t {
   newest_format,
   several_lanes,
   without_twins,
-  upgraded_to_twins,  // From format 2, at any moments, with hurried frames and much rot.
+  upgraded_to_twins,          // From format 2, at any moments, with hurried frames and much rot.
+  upgraded_to_several_files,  // The same, and on to format 5.
   slow_and_hurried,
   older_format,
   upgraded_and_unreadable,  // The level rises at any moment, and blocks become unreadable where they would
@@ -65,12 +66,12 @@ class CrashRun {
     if (variant != Variant::newest_format) host_.level = kFirstLevel;
     if (variant == Variant::without_twins) host_.level = kLevelOfReleases;
     if (variant == Variant::slow_and_hurried) {
-      host_.level = kSeventhLevel;
+      host_.level = kNinthLevel;
       host_.time_for_byte = 10us;
     }
     host_.options.settings.least = (1 + random_() % 16) * host_.options.settings.segment;
     if (variant == Variant::several_lanes) {
-      host_.level = kSeventhLevel;
+      host_.level = kNinthLevel;
       host_.options.settings.least += 32 * host_.options.settings.segment;
     }
     host_.options.settings.longest_chain = 1 + random_() % 8;
@@ -95,6 +96,9 @@ class CrashRun {
 
  private:
   bool chance(uint64_t one_in) { return random_() % one_in == 0; }
+  bool gains_twins() const {
+    return variant_ == Variant::upgraded_to_twins || variant_ == Variant::upgraded_to_several_files;
+  }
 
   void work() {
     if (chance(2)) host_.files->stop_after(random_() % 400);
@@ -105,6 +109,8 @@ class CrashRun {
         host_.store->allow_level(kLevelOfReleases);
       if (variant_ == Variant::upgraded_to_twins && chance(40))
         host_.store->allow_level(chance(2) ? kLevelOfReleases : kSeventhLevel);
+      if (variant_ == Variant::upgraded_to_several_files && chance(40))
+        host_.store->allow_level(chance(2) ? kSeventhLevel : kNinthLevel);
       if (chance(20)) host_.files->set_full(chance(4));
       call(vms_[random_() % kVms]);
       for (size_t steps = random_() % 16; steps > 0; --steps) host_.step(chance(10) ? 1min : 10ms);
@@ -122,7 +128,7 @@ class CrashRun {
   bool stop() {
     host_.close();
     const bool unreadable = variant_ == Variant::upgraded_and_unreadable;
-    const bool rot = chance(unreadable || variant_ == Variant::upgraded_to_twins ? 3 : 12);
+    const bool rot = chance(unreadable || gains_twins() ? 3 : 12);
     if (rot) unreadable ? host_.files->spoil_any(segments::kDataName) : host_.files->rot(segments::kDataName);
     chance(3) ? host_.files->restart() : host_.files->lose_power();
     return rot;
@@ -176,7 +182,7 @@ class CrashRun {
       const Position position{Generation{random_() % 1000}, next.last() + 1};
       next.log.push_back(
           next.images(next.last()).mutate(random_, position, random_() % (chance(4) ? 30 : 4)));
-      const bool hurries = variant_ == Variant::upgraded_to_twins || variant_ == Variant::slow_and_hurried;
+      const bool hurries = gains_twins() || variant_ == Variant::slow_and_hurried;
       if (hurries && !chance(4)) store.hurry(vm.id, position.number);
       store.append(vm.id, next.log.back(), logged(vm, next));
     } else {
@@ -287,6 +293,7 @@ TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_for
 TEST(Crash, SoItDoesWithSweepsInSeveralLanes) { run_seeds(Variant::several_lanes); }
 TEST(Crash, SoItDoesWithoutTwins) { run_seeds(Variant::without_twins); }
 TEST(Crash, SoItDoesThroughAnUpgradeToTwins) { run_seeds(Variant::upgraded_to_twins); }
+TEST(Crash, SoItDoesThroughAnUpgradeToSeveralFiles) { run_seeds(Variant::upgraded_to_several_files); }
 TEST(Crash, SoItDoesOnASlowDisk) { run_seeds(Variant::slow_and_hurried); }
 TEST(Crash, SoItDoesBeforeAnUpgrade) { run_seeds(Variant::older_format); }
 TEST(Crash, SoItDoesThroughAnUpgradeAndUnreadableBlocks) { run_seeds(Variant::upgraded_and_unreadable); }

@@ -46,7 +46,7 @@ class StoreTest : public testing::Test, public TestHost {
     ASSERT_TRUE(save(meta) && save(test_meta()));
   }
 
-  void damage_page(uint32_t page) { flip_bit(segments::kDataName, address_of_page(page)); }
+  void damage_page(uint32_t page) { flip_data(address_of_page(page)); }
 
   std::vector<VmId> corrupt;
 };
@@ -515,7 +515,7 @@ TEST_F(StoreTest, TheStateImageIsReadUpToItsLastPage) {
   const auto read = [&] { return get<Result<Bytes>>([&](auto done) { store->read_state(kVm, done); }); };
   EXPECT_EQ(read().value(), Bytes(std::string(700 * kPageSize, '\0') + content));
   const uint64_t end = segments::survey(*files, 0).value().end.address;
-  flip_bit(segments::kDataName, end - kBlockSize - 100);
+  flip_data(end - kBlockSize - 100);
   EXPECT_EQ(read().error().code, Errc::corrupt);
 }
 
@@ -560,7 +560,7 @@ TEST_F(StoreTest, ACopyThatSharesItsBlocksStopsNeitherASmallReplicaNorARemoval) 
     return commit(filling(last, last * 4 % kPages, 4, 'a'), kLarge);
   };
   while (last < kPages) ASSERT_TRUE(overwrite());
-  files->share_blocks(segments::kDataName, store->stats().held_bytes / 3);
+  for (const char* name : segments::kDataNames) files->share_blocks(name, store->stats().held_bytes / 3);
   while (overwrite()) ASSERT_LT(last, 2 * kPages);
   for (CheckpointNumber number = 1; number <= 3; ++number) ASSERT_TRUE(commit(filling(number, 0, 1, 'b')));
   EXPECT_TRUE(completes([&](auto done) { store->remove(kLarge, done); }));
@@ -609,9 +609,9 @@ TEST_F(StoreTest, APatchExcusesNoDamageThatItWouldLeave) {
   reopen_after_crash();
   const uint64_t start =
       address_of_page(0) / kBlockSize * kBlockSize + sizeof(segments::FrameHead) + sizeof(PatchHeader);
-  flip_bit(segments::kDataName, start + 120);
+  flip_data(start + 120);
   EXPECT_TRUE(read_pages({0}));
-  flip_bit(segments::kDataName, start + 150);
+  flip_data(start + 150);
   EXPECT_EQ(read_pages({0}).error().code, Errc::corrupt);
 }
 
@@ -703,7 +703,7 @@ TEST_F(StoreTest, RemovingAReplicaEndsItsExport) {
 
 TEST_F(StoreTest, AnExportOrADigestThatMeetsRotReportsIt) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
-  flip_bit(segments::kDataName, address_of_page(1));
+  flip_data(address_of_page(1));
   ModelImages exported;
   EXPECT_FALSE(
       get<Result<Position>>([&](auto done) { store->export_images(kVm, exported.export_sink(), done); }));
@@ -717,7 +717,7 @@ TEST_F(StoreTest, AHostThatRestartsOftenStillScrubsItsLastVm) {
   for (uint64_t vm = 8; vm <= kLast.value; ++vm)
     ASSERT_TRUE(save(test_meta(VmId{vm})) && commit(filling(1, 0, 2, 'a'), VmId{vm}));
   ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));  // It makes the store sweep.
-  flip_bit(segments::kDataName, address_of_page(1, kLast));
+  flip_data(address_of_page(1, kLast));
   options.scrub_bytes_per_s = MiB;
   for (int start = 0; start < 100 && corrupt.empty(); ++start) {
     reopen_after_crash();
@@ -754,10 +754,10 @@ TEST_F(StoreTest, TheScrubFindsRotInPagesAndInTheIndex) {
     corrupt.clear();
     run_timers(100);
     EXPECT_THAT(corrupt, testing::IsEmpty());
-    for (const uint64_t address : addresses) flip_bit(segments::kDataName, address);
+    for (const uint64_t address : addresses) flip_data(address);
     run_timers(100);
     EXPECT_THAT(corrupt, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(kVm)));
-    for (const uint64_t address : addresses) flip_bit(segments::kDataName, address);
+    for (const uint64_t address : addresses) flip_data(address);
   }
 }
 

@@ -7,7 +7,7 @@
 
 namespace keel::storage {
 
-Result<bool> File::read_what_is_left(uint64_t offset, std::span<char> out) {
+Result<bool> read_what_is_left(uint64_t offset, std::span<char> out, const Read& read) {
   const auto at_once = read(offset, out);
   if (at_once || at_once.error().code != Errc::corrupt) return at_once.map([] { return true; });
   bool whole = true;
@@ -22,6 +22,11 @@ Result<bool> File::read_what_is_left(uint64_t offset, std::span<char> out) {
     out = out.subspan(part.size());
   }
   return whole;
+}
+
+Result<bool> File::read_what_is_left(uint64_t offset, std::span<char> out) {
+  return storage::read_what_is_left(offset, out,
+                                    [this](uint64_t at, std::span<char> part) { return read(at, part); });
 }
 
 Result<> File::write_whole_blocks(std::string bytes) {

@@ -22,6 +22,10 @@ constexpr uint64_t round_up_to_block(uint64_t size) {
   return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
 }
 
+// Reads a range by `read`, with zeros for each block that cannot be read. Says whether there were none.
+using Read = std::function<Result<>(uint64_t offset, std::span<char> out)>;
+Result<bool> read_what_is_left(uint64_t offset, std::span<char> out, const Read& read);
+
 // Safe to use from several threads. Nothing written is durable before `sync`.
 class File {
  public:
@@ -43,7 +47,9 @@ class File {
   virtual Result<> write_durably(uint64_t offset, std::string_view bytes) {
     return write(offset, bytes).and_then([this] { return sync(); });
   }
-  // The same, and it calls `meanwhile` once the bytes are on their way. If that syncs another file, the
+  // Takes the descriptors for that now, so that a later shortage of them stops no write.
+  virtual Result<> expect_durable_writes() { return {}; }
+  // Writes durably, and calls `meanwhile` once the bytes are on their way. If that syncs another file, the
   // device makes both durable at once.
   using Work = std::function<Result<>()>;
   virtual Result<> write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile);

@@ -113,6 +113,10 @@ class PosixFile final : public File {
     return syncing_.with_one(*fd_, path_, [&](int fd) { return write_all(fd, offset, bytes); });
   }
 
+  Result<> expect_durable_writes() override {
+    return syncing_.with_one(*fd_, path_, [](int) { return Result<>{}; });
+  }
+
   Result<> write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile) override {
     return syncing_.with_one(*fd_, path_, [&](int fd) -> Result<> {
       KEEL_TRY(write(offset, {&bytes, 1}));

@@ -76,7 +76,7 @@ TEST_F(FramesInFlight, OneThatOutlivedItsPredecessorIsCutAndNeverComesBack) {
     ASSERT_TRUE(host.append(filling(2, 0, 1, 'b')));
     host.close();
     ASSERT_TRUE(host.files->open(kAcknowledgedName, Access::write).value()->write(0, mark.view()));
-    host.flip_bit(kDataName, first + 100);
+    host.flip_data(first + 100);
     host.open();
     if (host.recovered.replicas.at(0).meta.copying_over)
       return;  // The second was begun once the first was durable.
@@ -242,7 +242,7 @@ TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsMendedOrReported) {
       const auto open_damaged = [&](bool with_echoes) {
         close();
         files->restore(sound);
-        flip_bit(kDataName, start + frame * 2 * kBlockSize + within);
+        flip_data(start + frame * 2 * kBlockSize + within);
         if (!with_echoes) forget_echoes();
         open();
         return recovered.replicas.at(0);
@@ -272,7 +272,7 @@ TEST_F(Recovery, AHoleThatACopyHasMadeUpForIsNoDamageToTheNextStart) {
     ASSERT_TRUE(commit(filling(number, number, 1, 'b')));
   const ModelImages images = read_files(*store);
   close();
-  flip_bit(kDataName, second + 100);
+  flip_data(second + 100);
   open();
   const RecoveredReplica holed = recovered.replicas.at(0);
   ASSERT_EQ(holed.log.size(), 3);
@@ -296,7 +296,7 @@ TEST_F(FramesInFlight, ThoseThatAreDamagedInAPowerCutAfterTheirAcknowledgementAr
     while (!acknowledged) ASSERT_TRUE(host.step());
     host.close();
     host.files->lose_power();
-    host.flip_bit(kDataName, survey(*host.files, 0).value().unsure.back().address + 100);
+    host.flip_data(survey(*host.files, 0).value().unsure.back().address + 100);
     host.open();
     const RecoveredReplica& replica = host.recovered.replicas.at(0);
     EXPECT_TRUE(last_of(replica) == last || !(host.recovered.damage + replica.damage).empty());
@@ -324,8 +324,8 @@ TEST_F(Recovery, LaterFramesProveDamageWhenTheMarkIsOld) {
   const auto sound = files->copy();
   for (const uint64_t address : {second - 2 * kBlockSize, second, second + 2 * kBlockSize}) {
     files->restore(sound);
-    flip_bit(kDataName, address);
-    flip_bit(kDataName, address + 100);
+    flip_data(address);
+    flip_data(address + 100);
     open();
     EXPECT_NE(damage(), "");
     close();
@@ -400,7 +400,7 @@ TEST_F(Recovery, DamageIsRememberedUntilTheDiskHasANewId) {
   const uint64_t start = log_end();
   ASSERT_TRUE(append(filling(2, 0, 1, 'a')));
   close();
-  flip_bit(kDataName, start + 100);
+  flip_data(start + 100);
   forget_echoes();
   open();
   ASSERT_THAT(recovered.damage, HasSubstr("damaged or missing"));
@@ -450,15 +450,15 @@ TEST_F(Recovery, EitherCopyOfTheRootIsEnough) {
 
 TEST_F(Recovery, AnotherFormatVersionIsRefusedAndLeftAlone) {
   close();
-  const std::string body = "whatever version 5 holds";
-  const std::array<uint64_t, 3> fields{5, body.size(), hash64(body, 5)};
+  const std::string body = "whatever version 6 holds";
+  const std::array<uint64_t, 3> fields{6, body.size(), hash64(body, 6)};
   const std::string newer =
       "KEELROOT" + std::string(reinterpret_cast<const char*>(&fields), sizeof fields) + body;
   overwrite(kRootNames[0], 0, newer);
   files->stop_after(0);
   const auto opened = try_open();
   ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, HasSubstr("format version 5"));
+  EXPECT_THAT(opened.error().message, HasSubstr("format version 6"));
   EXPECT_FALSE(files->stopped());
 }
 

@@ -1,6 +1,7 @@
 #include "storage/test_host.h"
 
 #include "storage/format.h"
+#include "storage/segments/layout.h"
 #include "storage/try.h"
 
 namespace keel::storage {
@@ -166,15 +167,27 @@ void TestHost::flip_bit(const std::string& name, uint64_t offset) {
   ASSERT_TRUE(file->write(offset, {&byte, 1}) && file->sync());
 }
 
+void TestHost::flip_data(uint64_t address) {
+  const auto [file, offset] = segments::read_root(*files).value().value().layout().place_of(address);
+  flip_bit(segments::kDataNames[file], offset);
+}
+
+void TestHost::spoil_data(uint64_t address) {
+  const auto [file, offset] = segments::read_root(*files).value().value().layout().place_of(address);
+  files->spoil(segments::kDataNames[file], offset);
+}
+
 uint64_t TestHost::address_of_page(uint32_t page, VmId vm) {
-  const auto data = files->open(segments::kDataName, Access::write).value();
+  const segments::DataLayout layout = segments::read_root(*files).value().value().layout();
+  const auto data = segments::DataFiles::open(*files, layout, Access::read).value();
   const auto reader = store->open_reader(vm).value();
   const auto ignore = [](Space, uint32_t, std::string_view) { return Result<>{}; };
   // The one place in the middle of a block where a flipped bit harms the page.
-  for (uint64_t address = data->size().value() - kBlockSize / 2;; address -= kBlockSize) {
-    flip_bit(segments::kDataName, address);
+  for (uint64_t address = data->end().value() * layout.segment_size - kBlockSize / 2;;
+       address -= kBlockSize) {
+    flip_data(address);
     const bool harmed = !reader->read({Space::memory, page, 1}, ignore);
-    flip_bit(segments::kDataName, address);
+    flip_data(address);
     if (harmed || address < kBlockSize) return address;
   }
 }

@@ -77,13 +77,16 @@ class TestHost {
   }
 
   void flip_bit(const std::string& file, uint64_t offset);
+  // These two take an address in the store's row of segments, in whichever file that lies.
+  void flip_data(uint64_t address);
+  void spoil_data(uint64_t address);
   // The address of some byte of a memory page that is stored whole.
   uint64_t address_of_page(uint32_t page, VmId vm = kVm);
 
   std::shared_ptr<FakeFileSystem> files;
   Options options{.scrub_bytes_per_s = 0};
-  Version level = kSeventhLevel;  // Allowed at each start.
-  Duration time_for_byte{};       // That the disk seems to take, for each that is written.
+  Version level = kNinthLevel;  // Allowed at each start.
+  Duration time_for_byte{};     // That the disk seems to take, for each that is written.
   std::vector<std::string> failures;
   Recovered recovered;
   std::unique_ptr<DiskStore> store;

@@ -72,7 +72,7 @@ TEST_F(Unreadable, APageIsRefusedFoundByTheScrubAndRepaired) {
   options.scrub_bytes_per_s = MiB;
   reopen_after_crash();
   ASSERT_TRUE(write(kVm, 0, 3) && write(kOther, 0, 3));
-  files->spoil(kDataName, address_of_page(1));
+  spoil_data(address_of_page(1));
   EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);
   EXPECT_EQ(
       get<Result<Bytes>>([&](auto done) { store->read_pages(kVm, Space::memory, {1}, done); }).error().code,
@@ -86,7 +86,7 @@ TEST_F(Unreadable, APageIsRefusedFoundByTheScrubAndRepaired) {
 
 TEST_F(Unreadable, ASweepGoesOnAndNamesTheReplicaWhosePageItCannotMove) {
   ASSERT_TRUE(write(kVm, 0, 3));
-  files->spoil(kDataName, address_of_page(1));
+  spoil_data(address_of_page(1));
   churn();
   EXPECT_THAT(corrupt, ElementsAre(kVm));
   EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);
@@ -102,7 +102,7 @@ TEST_F(Unreadable, EitherCopyOfALeafCostsNothingAndTheScrubHasItWrittenAgain) {
   ASSERT_TRUE(completes([&](auto done) { store->remove(VmId{4}, done); }));  // It makes the store sweep.
   for (const auto copy : {&LeafPlace::extents, &LeafPlace::mirror, &LeafPlace::extents}) {
     const uint64_t address = (place_of_leaf().*copy).at(0).address;
-    files->spoil(kDataName, address);
+    spoil_data(address);
     EXPECT_EQ(read_files(*store), models[kVm]);
     run_timers(100);
     EXPECT_NE((place_of_leaf().*copy).at(0).address, address);
@@ -114,7 +114,7 @@ TEST_F(Unreadable, ASweepNamesTheReplicaThatHasLostBothCopiesOfALeaf) {
   ASSERT_TRUE(write(kVm, 0, 3));
   churn();
   const LeafPlace place = place_of_leaf();
-  for (const Extents& copy : {place.extents, place.mirror}) files->spoil(kDataName, copy.at(0).address);
+  for (const Extents& copy : {place.extents, place.mirror}) spoil_data(copy.at(0).address);
   churn();
   EXPECT_EQ(std::ranges::count(corrupt, kVm), 1);
   EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);
@@ -173,7 +173,7 @@ TEST_F(Unreadable, ASegmentIsNotTakenForOneOfAnotherAge) {
   for (const stored::Root::Segment& segment : root.segments()) {
     for (const uint64_t address : {segment.number() * options.settings.segment, segment.last_address()}) {
       files->restore(sound);
-      files->spoil(kDataName, address);
+      spoil_data(address);
       open();
       EXPECT_EQ(recovered.damage, "") << address;
       close();
@@ -204,7 +204,7 @@ TEST_F(Rot, ThatHasBeenFoundDoesNotCostTheNextStartItsLog) {
   options.settings.least = options.settings.replay = GiB;  // So that no sweep is due.
   SetUp();
   ASSERT_TRUE(write(kVm, 0, 2) && write(kVm, 2, 1));
-  flip_bit(kDataName, address_of_page(1));
+  flip_data(address_of_page(1));
   ReplicaMeta damaged = test_meta();
   damaged.copying_over = last[kVm];
   damaged.mendable = true;
@@ -225,9 +225,9 @@ TEST_F(Rot, InWhatOnlyAStartReadsIsPutOutOfItsWay) {
   ASSERT_TRUE(write(kVm, 21, 1));
   const uint64_t overwritten = address_of_page(21);
   ASSERT_TRUE(write(kVm, 21, 1) && write(kVm, 22, 1));
-  flip_bit(kDataName, overwritten);
+  flip_data(overwritten);
   const stored::Root root = read_root(*files).value().value().root;
-  for (const stored::Root::Segment& segment : root.segments()) flip_bit(kDataName, segment.last_address());
+  for (const stored::Root::Segment& segment : root.segments()) flip_data(segment.last_address());
   bool late = false;
   after(11min, [&] { late = true; });
   while (!late) run_timers(1);

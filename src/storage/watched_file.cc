@@ -41,6 +41,8 @@ class WatchedFile final : public File {
     });
   }
 
+  Result<> expect_durable_writes() override { return file_->expect_durable_writes(); }
+
   Result<> write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile) override {
     watch_->before_write(offset, offset + bytes.size());
     return noting_failure(file_->write_durably_during(offset, bytes, meanwhile)).map([&] {

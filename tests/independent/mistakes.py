@@ -59,10 +59,10 @@ class Mistakes(Stage):
         shutil.rmtree(copy)
 
     def old_root_over_new_data(self) -> None:
-        self.put_back_some_files(lambda name: name != "data")
+        self.put_back_some_files(lambda name: not name.startswith("data"))
 
     def old_data_under_a_new_root(self) -> None:
-        self.put_back_some_files(lambda name: name == "data")
+        self.put_back_some_files(lambda name: name.startswith("data"))
 
     def put_back_some_files(self, chosen: Callable[[str], bool]) -> None:
         """As a slow copy leaves them. The VM is stopped, since new writes would show up its old pages."""

@@ -95,11 +95,13 @@ class Volumes(Stage):
 
     def stretch_of_data_zeroed(self) -> None:
         """A start checks only the ends of each segment, so this leaves those alone."""
-        with self.spoiling_the_next_primary() as data, open(data / "data", "r+b") as file:
-            for segment in range(0, (data / "data").stat().st_size, 4 * MIB):
-                if self.random.random() < 0.3:
-                    file.seek(segment + self.random.randrange(MIB, 2 * MIB, 4096))
-                    file.write(bytes(MIB // 4))
+        with self.spoiling_the_next_primary() as data:
+            for path in sorted(data.glob("data*")):
+                with path.open("r+b") as file:
+                    for segment in range(0, path.stat().st_size, 4 * MIB):
+                        if self.random.random() < 0.3:
+                            file.seek(segment + self.random.randrange(MIB, 2 * MIB, 4096))
+                            file.write(bytes(MIB // 4))
 
     def files_deleted_under_the_daemon(self) -> None:
         """On every host at once. They write them back, so a power cut afterwards loses nothing."""

@@ -173,8 +173,7 @@ class DamagedLeaves : public Damage, public testing::WithParamInterface<bool> {
   }
 
   void rot(Host& host, const storage::segments::Extents& copy) {
-    const auto data = host.disk.files->open(storage::segments::kDataName, storage::Access::write).value();
-    ASSERT_TRUE(data->write_durably(copy.at(0).address, "rot"));
+    rot_at(host, copy.at(0).address);
     host.node().replica_damaged(vm().record().id, "rot");
   }
 
@@ -269,9 +268,9 @@ class BadCheckpoints : public Scenario {
       return each.checkpoint && each.checkpoint->position.number == number;
     });
     ASSERT_NE(found, replay.committed.end());
-    const auto file = [&](const char* name) { return host.disk.files->open(name, Access::write).value(); };
-    ASSERT_TRUE(file(segments::kDataName)->write_durably(found->body.at(0).address, "rot"));
-    ASSERT_TRUE(file(segments::kAcknowledgedName)->resize(kBlockSize));  // It may still have a twin.
+    rot_at(host, found->body.at(0).address);
+    const auto twins = host.disk.files->open(segments::kAcknowledgedName, Access::write).value();
+    ASSERT_TRUE(twins->resize(kBlockSize));  // It may still have one.
     world.audit.rotten = host.name;
     host.start();
     ASSERT_TRUE(within(kPromised, [&] { return count(EventKind::replica_damaged, &host) > 0; }));

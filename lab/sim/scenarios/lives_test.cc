@@ -158,8 +158,11 @@ TEST_P(FrameWithNoEcho, CostsOneRepairAndNoVm) {
     wait(kPromptly);
   }
   B.crash();
-  const uint64_t end = segments::survey(*B.disk.files, 0)->end.address;
-  for (uint64_t at = end - kSpoiled; at < end; at += kBlockSize) B.disk.files->spoil(segments::kDataName, at);
+  const segments::Survey survey = segments::survey(*B.disk.files, 0).value();
+  for (uint64_t at = survey.end.address - kSpoiled; at < survey.end.address; at += kBlockSize) {
+    const auto [file, offset] = survey.layout.place_of(at);
+    B.disk.files->spoil(segments::kDataNames[file], offset);
+  }
   if (GetParam()) B.lose_power();
   ASSERT_NE(segments::survey(*B.disk.files, 0)->damage, "");
   world.audit.rotten = B.name;

@@ -18,9 +18,10 @@ bool is_damage(const Error& error) { return error.code == Errc::corrupt || error
 // Fills the data file from its start.
 class Filler {
  public:
-  Filler(std::shared_ptr<File> data, uint64_t segment_size) : data_(std::move(data)), size_(segment_size) {}
+  Filler(std::shared_ptr<DataFiles> data, uint64_t segment_size)
+      : data_(std::move(data)), size_(segment_size) {}
 
-  const std::shared_ptr<File>& data() const { return data_; }
+  const std::shared_ptr<DataFiles>& data() const { return data_; }
   const std::vector<Segment>& segments() const { return segments_; }
 
   // Bytes that a segment can hold stay in one piece.
@@ -50,7 +51,7 @@ class Filler {
   }
 
  private:
-  const std::shared_ptr<File> data_;
+  const std::shared_ptr<DataFiles> data_;
   const uint64_t size_;
   std::string buffer_;
   std::vector<Segment> segments_;
@@ -265,7 +266,7 @@ Result<> migrate(FileSystem& files, Workers& workers, const Settings& settings, 
   }
   auto scan = scan_directory(files, &workers);
   KEEL_TRY(scan);
-  auto data = files.open(kDataName, Access::write);
+  auto data = DataFiles::open(files, {settings.segment}, Access::write);
   KEEL_TRY(data);
   auto migrated =
       Migration(files, settings, std::move(*scan), {std::move(*data), settings.segment}).run(random);

@@ -56,6 +56,10 @@ struct FoundRoot {
   stored::Root root;
   size_t copy = 0;
   uint32_t format = kFormatWithoutNonces;
+
+  DataLayout layout() const {
+    return {root.segment_size(), format > kFormatOfOneFile ? root.spread() : DataLayout::kNoSpread};
+  }
 };
 // The newer intact copy, as the device holds it. Errc::invalid if either is of an unknown version. Errc::io
 // if none is intact and one is unreadable: the whole disk may be out of reach, and come back with nothing

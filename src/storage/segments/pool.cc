@@ -44,6 +44,29 @@ void Pool::raise_format(uint32_t to) {
   if (std::exchange(open_.format, to) == kFormatWithoutNonces) taint_all();
 }
 
+void Pool::spread(SaveRoot save_root) {
+  disk_.run(
+      Crew::images, [this] { return data().prepare_spread(disk_.files()); },
+      [this, save_root = std::move(save_root)] {
+        spread_due_ = save_root;
+        adjust();
+      });
+}
+
+void Pool::begin_spread(const SaveRoot& save_root) {
+  adjusting_ = true;
+  disk_.run(
+      Crew::images, [this] { return data().end(); },
+      [this, save_root](uint64_t end) {
+        save_root(end, [this, end] {
+          data().spread_from(end);
+          open_.format = kFormatVersion;
+          adjusting_ = false;
+          adjust();
+        });
+      });
+}
+
 void Pool::taint_all() {
   for (const auto& [number, segment] : open_.used) taint(number);
   for (const Retired& old : retiring_) tainted_.insert(old.numbers.begin(), old.numbers.end());
@@ -95,6 +118,7 @@ void Pool::shrink_to(uint64_t count) {
 
 void Pool::adjust() {
   if (adjusting_) return;
+  if (spread_due_) return begin_spread(std::exchange(spread_due_, nullptr));
   if (!shared_and_free_.empty()) return give_back(std::exchange(shared_and_free_, {}));
   if (free() < wanted_free_ && to_be_had() > 0) return grow();
   borrowing_ = borrowing_ && free() == 0 && retired_ == 0;
@@ -129,14 +153,11 @@ void Pool::grow() {
   adjusting_ = true;
   const auto reserve = [this, number]() -> Result<bool> {
     KEEL_TRY(health());
-    File& data = *open_.data;
-    const uint64_t start = number * segment_size();
     // Blocks that are only set aside look like a hole, so one is written for the next start to find.
-    const auto reserved = data.reserve(start, segment_size()).and_then([&] {
-      return data.write(start, std::string(kBlockSize, '\0'));
-    });
+    const auto reserved = data().reserve(number).and_then(
+        [&] { return data().write(number * segment_size(), std::string(kBlockSize, '\0')); });
     if (!reserved && reserved.error().code == Errc::busy) {
-      std::ignore = data.discard(start, segment_size());  // A part must not pass for the whole.
+      std::ignore = data().discard(number);  // A part must not pass for the whole.
       return false;
     }
     return reserved.map([] { return true; });
@@ -170,7 +191,7 @@ void Pool::fill_with_zeros(uint64_t done) {
   const auto fill = [this, at = start + done, size] {
     const auto written = write(at, std::string(size, '\0'));
     // A small write into a large folio that is left in the cache would dirty all of it.
-    open_.data->evict(at, size);
+    data().evict(at, size);
     return written.map([](Written zeros) { return zeros.was_shared; });
   };
   disk_.run(Crew::log, fill, [this, done, size](bool was_shared) {
@@ -186,13 +207,9 @@ void Pool::add_free(uint64_t number) { (is_shared(number) ? shared_and_free_ : o
 void Pool::find_shared() {
   if (std::exchange(finding_shared_, true)) return;
   const auto find = [this, held = held()]() -> Result<std::set<uint64_t>> {
-    std::set<uint64_t> numbers;
-    if (disk_.files().free_bytes() > held * segment_size()) return numbers;
-    for (const auto& [start, end] : open_.data->shared(0, open_.data->size().value_or(0))) {
-      for (uint64_t number = start / segment_size(); number * segment_size() < end; ++number)
-        numbers.insert(number);
-    }
-    return numbers;
+    if (disk_.files().free_bytes() > held * segment_size()) return std::set<uint64_t>();
+    const std::vector<uint64_t> numbers = data().shared_segments();
+    return std::set(numbers.begin(), numbers.end());
   };
   disk_.run(Crew::images, find, [this](std::set<uint64_t> numbers) {
     shared_ = std::move(numbers);
@@ -219,7 +236,7 @@ void Pool::give_back(std::set<uint64_t> numbers) {
   const auto discard = [this, numbers = std::move(numbers)] {
     Result<> done = health();
     for (auto number = numbers.begin(); done && number != numbers.end(); ++number)
-      done = open_.data->discard(*number * segment_size(), segment_size());
+      done = data().discard(*number);
     return done;
   };
   disk_.run(Crew::log, discard, [this] {
@@ -270,8 +287,8 @@ Result<> Pool::attempt(size_t bytes, const std::function<Result<>()>& write) {
 }
 
 Result<Pool::Written> Pool::write(uint64_t address, std::string_view bytes, std::optional<Twin> twin) {
-  const bool shared = address % segment_size() == 0 && !open_.data->shared(address, segment_size()).empty();
-  const File::Work once = [&] { return open_.data->write_durably(address, bytes); };
+  const bool shared = address % segment_size() == 0 && data().is_shared(address / segment_size());
+  const File::Work once = [&] { return data().write_durably(address, bytes); };
   const auto twice = [&] { return twin->file->write_durably_during(twin->offset, bytes, once); };
   KEEL_TRY(twin ? attempt(2 * bytes.size(), twice) : attempt(bytes.size(), once));
   return Written{address, witness(bytes), shared};

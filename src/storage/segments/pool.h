@@ -1,4 +1,4 @@
-// The data file, as a row of segments that are taken, written once from start to end, and freed whole.
+// The data files, as a row of segments that are taken, written once from start to end, and freed whole.
 #pragma once
 
 #include <deque>
@@ -29,7 +29,7 @@ struct Segment {
 };
 
 struct OpenPool {
-  std::shared_ptr<File> data;
+  std::shared_ptr<DataFiles> data;
   uint64_t segment_size = 0;
   uint32_t format = kFormatWithoutNonces;
   bool purged = false;  // As the root says.
@@ -54,12 +54,16 @@ class Pool {
   std::shared_ptr<const Vault> vault(const Key& key) const {
     return std::make_shared<Vault>(open_.data, open_.nonces, key);
   }
-  const std::shared_ptr<File>& data() const { return open_.data; }
+  DataFiles& data() const { return *open_.data; }
   uint64_t segment_size() const { return open_.segment_size; }
   std::map<uint64_t, Segment>& used() { return open_.used; }
 
   uint32_t format() const { return open_.format; }
   void raise_format(uint32_t to);
+  // Goes over to several data files, and so to format 5. `save_root` must make both roots say where the
+  // spread begins. The store does not grow meanwhile, or an older root would miss the new segments.
+  using SaveRoot = std::function<void(uint64_t spread, std::function<void()> done)>;
+  void spread(SaveRoot save_root);
   const Nonces& nonces() const { return *open_.nonces; }
   // Must come before a process's first write to a segment that it has taken, or goes on in. Returns the
   // nonce.
@@ -131,6 +135,7 @@ class Pool {
   uint64_t to_be_had() const;
   void taint_all();
   void adjust();
+  void begin_spread(const SaveRoot& save_root);
   void grow();
   void begin_filling(uint64_t number);
   void fill_with_zeros(uint64_t done);
@@ -150,6 +155,7 @@ class Pool {
   std::set<uint64_t> tainted_;
   std::set<uint64_t> shared_;
   std::set<uint64_t> shared_and_free_;  // About to become holes.
+  SaveRoot spread_due_;                 // The other files have been made.
   bool finding_shared_ = false;
   bool keeping_written_ = false;
   std::deque<Retired> retiring_;

@@ -50,18 +50,9 @@ class SegmentStore final : public DiskStore {
     }
   }
 
-  // The release before must refuse the store, and not take its new frames for damage. So the root goes first.
   void allow_level(Version level) override {
-    const uint32_t format = level >= kSeventhLevel ? kFormatVersion : kFormatWithoutTwins;
-    if (level < kLevelOfReleases || pool_.format() >= format) return;
-    const bool gains_nonces = pool_.format() == kFormatWithoutNonces;
-    if (gains_nonces) writer_.pause();
-    pool_.raise_format(format);
-    sweeper_.raise_format([this, format, gains_nonces] {
-      writer_.take_format(format);
-      if (gains_nonces) writer_.resume();
-      sweeper_.go_on();
-    });
+    level_ = std::max(level_, level);
+    raise_format();
   }
 
   void save_identity(const DiskIdentity& identity, Done done) override {
@@ -189,6 +180,30 @@ class SegmentStore final : public DiskStore {
     return found;
   }
 
+  // The release before must refuse the store, and not take its new frames for damage. So the root goes first.
+  void raise_format() {
+    if (raising_ || level_ < kLevelOfReleases) return;
+    const uint32_t format = level_ >= kSeventhLevel ? kFormatOfOneFile : kFormatWithoutTwins;
+    if (pool_.format() < format) return raise_within_one_file(format);
+    if (level_ < kNinthLevel || pool_.format() == kFormatVersion) return;
+    raising_ = true;  // For good, as no format follows.
+    pool_.spread(std::bind_front(&Sweeper::note_spread, &sweeper_));
+  }
+
+  void raise_within_one_file(uint32_t format) {
+    raising_ = true;
+    const bool gains_nonces = pool_.format() == kFormatWithoutNonces;
+    if (gains_nonces) writer_.pause();
+    pool_.raise_format(format);
+    sweeper_.raise_format([this, format, gains_nonces] {
+      raising_ = false;
+      writer_.take_format(format);
+      if (gains_nonces) writer_.resume();
+      sweeper_.go_on();
+      raise_format();
+    });
+  }
+
   void failed(const std::string& why) {
     failure_ = Error{Errc::io, "the disk is out of service: " + why};
     for (const Reading& reading : readings_) reading.done(tl::unexpected(*failure_));
@@ -248,7 +263,7 @@ class SegmentStore final : public DiskStore {
       for (const auto& [address, sum] : {std::pair(number * pool_.segment_size(), &found.first_sum),
                                          {known.last_address, &found.last_sum}}) {
         std::array<char, kWitnessSize> bytes;
-        if (pool_.data()->read(address, bytes)) *sum = witness({bytes.data(), bytes.size()});
+        if (pool_.data().read(address, bytes)) *sum = witness({bytes.data(), bytes.size()});
       }
       return found;
     };
@@ -387,6 +402,8 @@ class SegmentStore final : public DiskStore {
   const Replica::Parts parts_{disk_, pool_, writer_, sweeper_, applies_, contents_, settings_};
   std::map<VmId, Replica> replicas_;
   const uint64_t first_sequence_;
+  Version level_ = 0;
+  bool raising_ = false;  // The format.
   Readings readings_;
   std::list<std::unique_ptr<Exporter>> exporters_;
   std::optional<Error> failure_;

@@ -7,10 +7,11 @@
 
 namespace keel::storage::segments {
 
-inline constexpr const char* kDataName = "data";
+inline constexpr const char* kDataName = kDataNames[0];
 
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 // A store has these until its cluster's level allows a newer, so that its host can go back a release.
+inline constexpr uint32_t kFormatOfOneFile = 4;
 inline constexpr uint32_t kFormatWithoutTwins = 3;
 inline constexpr uint32_t kFormatWithoutNonces = 2;
 

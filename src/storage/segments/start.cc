@@ -31,7 +31,7 @@ class Starter {
       KEEL_TRY(replace_root());
     }
     KEEL_TRY(files_.sync());
-    auto data = files_.open(kDataName, Access::write);
+    auto data = DataFiles::open(files_, survey_.layout, Access::write);
     KEEL_TRY(data);
     survey_.pool.data = std::move(*data);
     KEEL_TRY(restore_from_twins());
@@ -64,16 +64,15 @@ class Starter {
   Catalog& catalog() { return survey_.contents.catalog; }
 
   Result<> rewrite(const std::deque<FoundFrame>& frames) {
-    File& data = *survey_.pool.data;
+    DataFiles& data = *survey_.pool.data;
     for (const FoundFrame& frame : frames) KEEL_TRY(data.write(frame.address, frame.bytes.view()));
     return data.sync();
   }
 
   Result<> restore_from_twins() {
     if (survey_.restored.empty()) return {};
-    const uint64_t size = survey_.pool.segment_size;
     for (const FoundFrame& frame : survey_.restored)
-      KEEL_TRY(survey_.pool.data->reserve(frame.address / size * size, size));
+      KEEL_TRY(survey_.pool.data->reserve(frame.address / survey_.pool.segment_size));
     return rewrite(survey_.restored);
   }
 
@@ -193,6 +192,7 @@ class Starter {
     }
     root_.set_purged(survey_.pool.purged);
     root_.set_segment_size(survey_.pool.segment_size);
+    if (survey_.pool.format > kFormatOfOneFile) root_.set_spread(survey_.layout.spread);
     for (const auto& [vm, replay] : survey_.replays) add_leaves(root_, vm, *replay.leaves);
     for (const auto& [number, segment] : survey_.pool.used)
       add_segment(root_, number, segment, *survey_.pool.nonces);
@@ -231,8 +231,8 @@ Result<Started> start(FileSystem& files, Workers& workers, const Settings& setti
 }
 
 bool is_segment_store_file(std::string_view name) {
-  return name == kDataName || name == kAcknowledgedName || std::ranges::count(kRootNames, name) > 0 ||
-         number_in(name, kKeyPrefix);
+  return std::ranges::count(kDataNames, name) > 0 || name == kAcknowledgedName ||
+         std::ranges::count(kRootNames, name) > 0 || number_in(name, kKeyPrefix);
 }
 
 }  // namespace keel::storage::segments

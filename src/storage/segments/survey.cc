@@ -18,24 +18,16 @@ class Surveyor {
       : files_(files), workers_(workers), survey_(survey), root_(survey.found->root) {}
 
   Result<> run() {
-    auto data = files_.open(kDataName, Access::read);
-    if (!data && data.error().code != Errc::not_found) return pass_on(data);
-    if (data) {
-      data_ = std::move(*data);
-      KEEL_TRY(data_->size().map([this](uint64_t size) { data_size_ = size; }));
-    }
+    KEEL_TRY(DataFiles::open(files_, survey_.layout, Access::read).map([this](auto data) { data_ = data; }));
+    KEEL_TRY(data_->end().map([this](uint64_t end) { data_size_ = end * size_; }));
     KEEL_TRY(read_heads());
     take_root();
     if (survey_.damage.empty()) KEEL_TRY(follow_log());
     for (uint64_t number = 0; number < heads_.size(); ++number) {
-      if (survey_.pool.used.contains(number) || (number + 1) * size_ > data_size_) continue;
-      bool has_blocks = heads_[number].bytes != Head().bytes;
-      if (!has_blocks) {  // It may be kept in reserve, which a full disk would not grant again.
-        const auto data_at = data_->next_data(number * size_);
-        KEEL_TRY(data_at);
-        has_blocks = *data_at && **data_at / size_ == number;
-      }
-      if (has_blocks) survey_.pool.free.insert(number);
+      if (survey_.pool.used.contains(number)) continue;
+      const auto held = is_held(number);
+      KEEL_TRY(held);
+      if (*held) survey_.pool.free.insert(number);
     }
     return {};
   }
@@ -61,6 +53,13 @@ class Surveyor {
     if (survey_.damage.empty()) survey_.damage = std::move(why);
   }
 
+  // With only zeros it may be kept in reserve, which a full disk would not grant again.
+  Result<bool> is_held(uint64_t number) const {
+    const auto covered = data_->is_covered(number);
+    if (!covered || !*covered || heads_[number].bytes != Head().bytes) return covered;
+    return data_->has_blocks(number);
+  }
+
   Result<> read_head(uint64_t number) {
     Head& head = heads_[number];
     KEEL_TRY(
@@ -74,7 +73,7 @@ class Surveyor {
   }
 
   Result<> read_heads() {
-    heads_.resize((data_size_ + size_ - 1) / size_);
+    heads_.resize(data_size_ / size_);
     for (const stored::Root::Segment& segment : root_.segments()) {
       if (segment.number() < heads_.size()) heads_[segment.number()].last_address = segment.last_address();
     }
@@ -106,8 +105,8 @@ class Surveyor {
   void take_root() {
     for (const stored::Root::Segment& stored : root_.segments()) {
       const uint64_t number = stored.number();
-      if (number >= heads_.size()) {
-        damaged("the data file is missing or cut short");
+      if (number >= heads_.size() || !data_->has_file_for(number * size_)) {
+        damaged("a data file is missing or cut short");
         continue;
       }
       const Head& head = heads_[number];
@@ -250,7 +249,7 @@ class Surveyor {
 
   // A crash may have undone the growth of the file. But if the root has other bytes there, it is too old.
   bool has_its_place(const Twin& twin) const {
-    if (!data_ || twin.address % size_ + twin.bytes.size() > size_) return false;
+    if (!data_->has_file_for(twin.address) || twin.address % size_ + twin.bytes.size() > size_) return false;
     if (twin.address % size_ != 0) return twin.address == survey_.end.address;
     const auto used = survey_.pool.used.find(twin.address / size_);
     if (used != survey_.pool.used.end()) return used->second.first_sum == witness(twin.bytes.view());
@@ -277,8 +276,9 @@ class Surveyor {
     stored::Frame frame;
     if (!is_next(head) || !frame.ParseFromString(echo.mapped().frame())) return false;
     const bool follows = address == survey_.end.address || address % size_ == 0;
-    if (!follows || address / size_ >= data_size_ / size_ || address % size_ + head->frame_size() > size_)
-      return false;
+    if (!follows || address % size_ + head->frame_size() > size_) return false;
+    const auto covered = data_->is_covered(address / size_);
+    if (!covered || !*covered) return covered;
     std::string bytes(head->frame_size(), '\0');
     KEEL_TRY(data_->read_what_is_left(address, bytes));
     echo.mapped().head().copy(bytes.data(), sizeof *head);
@@ -363,8 +363,8 @@ class Surveyor {
   Survey& survey_;
   const stored::Root& root_;
   const uint64_t size_ = root_.segment_size();
-  std::unique_ptr<File> data_;
-  uint64_t data_size_ = 0;
+  std::shared_ptr<DataFiles> data_;
+  uint64_t data_size_ = 0;  // In whole segments. Some files may end before that.
   std::vector<Head> heads_;
   std::vector<Twin> twins_;                         // Those that are intact.
   uint64_t reached_ = 0;                            // Every frame before this one was acknowledged.
@@ -383,6 +383,7 @@ Result<Survey> survey(FileSystem& files, size_t new_segment_size, Workers* worke
     return fail(Errc::invalid, "a segment must be a whole number of blocks, from 16 KiB to 1 GiB");
   }
   survey.pool.segment_size = size;
+  survey.layout = survey.found ? survey.found->layout() : DataLayout{size};
   survey.pool.nonces = std::make_shared<Nonces>(size);
   if (survey.found) {
     survey.pool.format = survey.found->format;
@@ -394,7 +395,8 @@ Result<Survey> survey(FileSystem& files, size_t new_segment_size, Workers* worke
   const auto names = files.list();
   KEEL_TRY(names);
   for (const std::string& name : *names) {
-    if (name == kDataName || number_in(name, kKeyPrefix)) survey.damage = "both roots are damaged or missing";
+    if (std::ranges::count(kDataNames, name) > 0 || number_in(name, kKeyPrefix))
+      survey.damage = "both roots are damaged or missing";
   }
   return survey;
 }

@@ -32,7 +32,8 @@ struct Survey {
   std::optional<FoundRoot> found;  // None in a new directory, or if both copies are damaged.
   Contents contents;               // Without indexes.
   std::map<VmId, Replay> replays;
-  OpenPool pool;  // Without the file.
+  OpenPool pool;  // Without the files.
+  DataLayout layout;
   LogEnd end;
   uint64_t replayed = 0;
   std::vector<stored::Record> records;  // Of the root and of the log.

@@ -64,6 +64,14 @@ void Sweeper::raise_format(std::function<void()> done) {
   disk_.run(Crew::background, save, std::move(done));
 }
 
+void Sweeper::note_spread(uint64_t number, std::function<void()> done) {
+  const auto save = [this, number] {
+    saved_root_.set_spread(number);
+    return write_root(disk_.files(), saved_root_, saved_format_ = kFormatVersion);
+  };
+  disk_.run(Crew::background, save, std::move(done));
+}
+
 void Sweeper::mend_root() {
   disk_.run(
       Crew::background, [this] { return segments::mend_root(disk_.files(), saved_root_, saved_format_); },
@@ -384,6 +392,7 @@ void Sweeper::save_root() {
     }
   }
   const auto save = [this, &round] {
+    round.root.set_spread(saved_root_.spread());
     round.root.clear_replicas();
     for (const Swept& swept : round.replicas)
       add_leaves(round.root, swept.vm, *round.lanes[swept.lane].sweep().leaves()[swept.view]);
@@ -410,7 +419,7 @@ void Sweeper::finish() {
   more_to_gain_ = more_to_gain_ || round.freed.size() > round.taken;
 
   // Freeing the layers would keep the core too long.
-  const auto forget = [&round, &data = *pool_.data(), size = pool_.segment_size()] {
+  const auto forget = [&round, &data = pool_.data(), size = pool_.segment_size()] {
     // A small write into a large folio that an earlier write left in the cache would dirty all of it.
     for (const uint64_t number : round.freed) data.evict(number * size, size);
     round.finished.clear();

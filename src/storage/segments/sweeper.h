@@ -13,8 +13,10 @@ class Sweeper {
   Sweeper(Disk& disk, Pool& pool, Writer& writer, Contents& contents, const Settings& settings,
           stored::Root root, std::function<void(VmId)> on_harm);
 
-  // Writes the root again, and all later ones, in the newest format.
+  // Writes the root again, and all later ones, in the pool's format.
   void raise_format(std::function<void()> done);
+  // The same in format 5, with the segment from which on the store uses all its data files.
+  void note_spread(uint64_t number, std::function<void()> done);
 
   // Writes the root again if a copy of it has been damaged.
   void mend_root();

@@ -272,7 +272,7 @@ TEST_F(Twinned, TheFormatWaitsForTheLevelAndRisesWhereverThePowerIsCut) {
     files->lose_power();
     const bool has_twins = read_whole(*files, kAcknowledgedName).value().size() > Twins::kStart;
     ASSERT_TRUE(cut || has_twins) << trial;
-    ASSERT_TRUE(!has_twins || read_root(*files).value().value().format == kFormatVersion) << trial;
+    ASSERT_TRUE(!has_twins || read_root(*files).value().value().format == kFormatOfOneFile) << trial;
     open();
     ASSERT_EQ(damage(), "") << trial;
     ASSERT_GE(last_of(recovered.replicas.at(0)), last) << trial;

@@ -10,7 +10,6 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "os/ciphers.h"
-#include "storage/sure_reads.h"
 #include "storage/try.h"
 
 namespace keel::storage::segments {
@@ -136,7 +135,7 @@ Result<std::optional<Key>> load_key(FileSystem& files, uint64_t id) {
 }
 
 std::shared_ptr<const Vault> Vault::with_sure_reads(FileSystem& files) const {
-  return std::make_shared<Vault>(storage::with_sure_reads(data_, files), nonces_, key_);
+  return std::make_shared<Vault>(data_->with_sure_reads(files), nonces_, key_);
 }
 
 Result<> Vault::mend_key(FileSystem& files, uint64_t id) const {

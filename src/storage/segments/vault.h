@@ -5,7 +5,7 @@
 #include <array>
 #include <vector>
 
-#include "storage/file_system.h"
+#include "storage/segments/data_files.h"
 #include "storage/segments/nonces.h"
 
 namespace keel::storage::segments {
@@ -34,7 +34,7 @@ Result<std::optional<Key>> load_key(FileSystem& files, uint64_t id);
 // The data file as one replica sees it. For any thread.
 class Vault {
  public:
-  Vault(std::shared_ptr<File> data, std::shared_ptr<const Nonces> nonces, const Key& key)
+  Vault(std::shared_ptr<const DataFiles> data, std::shared_ptr<const Nonces> nonces, const Key& key)
       : data_(std::move(data)), nonces_(std::move(nonces)), key_(key) {}
 
   // Gives the bytes to store at `address`. It is its own inverse, and `out` may be `bytes`.
@@ -52,7 +52,7 @@ class Vault {
  private:
   void crypt(Stretch from, std::string_view bytes, char* out) const;
 
-  std::shared_ptr<File> data_;
+  std::shared_ptr<const DataFiles> data_;
   std::shared_ptr<const Nonces> nonces_;
   Key key_;
 };
