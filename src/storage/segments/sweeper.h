@@ -112,7 +112,8 @@ class Sweeper {
   bool gain_unknown_ = false;    // Nobody has yet asked the last counts whether it would.
 
   uint64_t slowed_at_ = 0;  // The writer's count when the last sweep began.
-  uint64_t roomier_ = 0;    // The bytes by which the store may pass twice its pages.
+  Time sweep_began_ = disk_.now();
+  uint64_t roomier_ = 0;  // The bytes by which the store may pass twice its pages.
 
   bool purge_recorded_ = pool_.purged();
 
