@@ -179,6 +179,8 @@ void Sweeper::go_on() {
   if (full() && std::exchange(gain_unknown_, false))
     more_to_gain_ = more_to_gain_ || (pool_.room() >= owed_ && choose_cleaning(unpinned()).gains);
   const uint64_t logged = (writer_.logged() - swept_at_) / pool_.segment_size();
+  // The last counts miss the pages that this has overwritten, and a full store will log no more.
+  if (full() && logged > 0) more_to_gain_ = true;
   const bool short_of_room = pool_.used().size() > target_ || full();
   // What has been logged may all be dead, and must be counted before the rest of the room has gone too.
   const uint64_t left = minus(pool_.room(), kept_ + soon_owed_ + 1);
