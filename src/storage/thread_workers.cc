@@ -18,8 +18,8 @@
 namespace keel::storage {
 namespace {
 
-// For the frames in flight, a mark, a sweep's lanes, the growing file and its check.
-constexpr size_t kLogThreads = 11;
+// For the frames in flight, a mark, a sweep's lanes, the growing files and their check.
+constexpr size_t kLogThreads = 13;
 constexpr size_t kImageThreads = 4;
 constexpr size_t kSweepThreads = 4;
 constexpr size_t kOpeningThreads = 8;

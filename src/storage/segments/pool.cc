@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kAskReadersAgain = 10ms;
 constexpr Duration kFindSharedAgain = 2s;
 constexpr uint64_t kWrittenAhead = 2;
+// In RAM one thread makes a file grow more slowly than a busy log fills it.
+constexpr uint64_t kMostGrowths = 3;
 constexpr uint64_t kZerosShare = 4;  // Zeros are in no hurry, so they go in this share of a write.
 // The store leaves this share of what it could have, up to this much, to its roots and to other programs.
 constexpr uint64_t kLeftShare = 32;
@@ -120,9 +122,10 @@ void Pool::adjust() {
   if (adjusting_) return;
   if (spread_due_) return begin_spread(std::exchange(spread_due_, nullptr));
   if (!shared_and_free_.empty()) return give_back(std::exchange(shared_and_free_, {}));
-  if (free() < wanted_free_ && to_be_had() > 0) return grow();
+  if (free() < wanted_free_ && to_be_had() > 0)
+    return grow(std::min({wanted_free_ - free(), to_be_had(), kMostGrowths, data().layout().files()}));
   borrowing_ = borrowing_ && free() == 0 && retired_ == 0;
-  if (borrowing_ && held() < limit_ && disk_free_ >= segment_size()) return grow();
+  if (borrowing_ && held() < limit_ && disk_free_ >= segment_size()) return grow(1);
   refused_ = false;
   if (const auto number = tainted_and_free()) return begin_filling(*number);
   if (free() > 2 * wanted_free_ && held() > most_held_)
@@ -141,41 +144,54 @@ void Pool::begin_filling(uint64_t number) {
   fill_with_zeros(0);
 }
 
-void Pool::grow() {
+// With no holes among those that are held, these are the ones after the last.
+std::vector<uint64_t> Pool::holes(uint64_t count) const {
   const auto is_held = [this](uint64_t number) {
     return open_.used.contains(number) || open_.free.contains(number) ||
            std::ranges::any_of(retiring_,
                                [=](const Retired& old) { return std::ranges::count(old.numbers, number); });
   };
-  // With no holes, the first to try is the one after the last.
-  uint64_t number = held();
-  while (is_held(number)) --number;
+  std::vector<uint64_t> numbers;
+  for (uint64_t number = held() + count - 1; numbers.size() < count; --number) {
+    if (!is_held(number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// On a worker. False if the disk has no room.
+Result<bool> Pool::reserve(uint64_t number) {
+  KEEL_TRY(health());
+  // Blocks that are only set aside look like a hole, so one is written for the next start to find.
+  const auto reserved = data().reserve(number).and_then(
+      [&] { return data().write(number * segment_size(), std::string(kBlockSize, '\0')); });
+  if (!reserved && reserved.error().code == Errc::busy) {
+    std::ignore = data().discard(number);  // A part must not pass for the whole.
+    return false;
+  }
+  return reserved.map([] { return true; });
+}
+
+void Pool::grow(uint64_t count) {
   adjusting_ = true;
-  const auto reserve = [this, number]() -> Result<bool> {
-    KEEL_TRY(health());
-    // Blocks that are only set aside look like a hole, so one is written for the next start to find.
-    const auto reserved = data().reserve(number).and_then(
-        [&] { return data().write(number * segment_size(), std::string(kBlockSize, '\0')); });
-    if (!reserved && reserved.error().code == Errc::busy) {
-      std::ignore = data().discard(number);  // A part must not pass for the whole.
-      return false;
-    }
-    return reserved.map([] { return true; });
+  growing_ = count;
+  const auto go_on = [this] {
+    adjusting_ = false;
+    adjust();
   };
-  disk_.run(Crew::log, reserve, [this, number](bool reserved) {
-    refused_ = !reserved;
-    disk_free_ = disk_.files().free_bytes();
-    const auto go_on = [this] {
-      adjusting_ = false;
-      adjust();
-    };
-    if (reserved) {
-      open_.free.insert(number);
-      unwritten_.insert(number);
-    }
-    reserved ? go_on() : disk_.after(Disk::kRetryWhenFull, go_on);
-    on_room_();
-  });
+  for (const uint64_t number : holes(count)) {
+    disk_.run(
+        Crew::log, [this, number] { return reserve(number); },
+        [this, number, go_on](bool reserved) {
+          refused_ = !reserved;
+          disk_free_ = disk_.files().free_bytes();
+          if (reserved) {
+            open_.free.insert(number);
+            unwritten_.insert(number);
+          }
+          if (--growing_ == 0) reserved ? go_on() : disk_.after(Disk::kRetryWhenFull, go_on);
+          on_room_();
+        });
+  }
 }
 
 void Pool::fill_with_zeros(uint64_t done) {

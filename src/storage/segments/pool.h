@@ -136,7 +136,9 @@ class Pool {
   void taint_all();
   void adjust();
   void begin_spread(const SaveRoot& save_root);
-  void grow();
+  std::vector<uint64_t> holes(uint64_t count) const;
+  void grow(uint64_t count);
+  Result<bool> reserve(uint64_t number);
   void begin_filling(uint64_t number);
   void fill_with_zeros(uint64_t done);
   Result<> health();
@@ -163,6 +165,7 @@ class Pool {
   uint64_t wanted_free_ = 0;
   uint64_t most_held_ = UINT64_MAX;
   uint64_t disk_free_ = disk_.files().free_bytes();
+  uint64_t growing_ = 0;  // By so many segments.
   bool adjusting_ = false;
   bool refused_ = false;
   bool looking_ = false;
