@@ -70,7 +70,8 @@ void BurstTracker::move_end(uint32_t end) {
   scanning_->move_scanned_end(end, moved);
   for (const PageRun run : moved) {
     pager_.drop_unloaded(run);
-    mapping_.protect(run);  // Last, because a scan reports a dropped page as written.
+    // Last, because a scan reports a dropped page as written.
+    end > end_ ? scanning_->protect_scanned(run) : mapping_.protect(run);
   }
   end_ = end;
 }

@@ -20,6 +20,8 @@ class Scanning {
   // Direct pages below `end` are tracked that way from now on. Those that change sides must be in `moved`.
   // For a moment they have no tracker, and they are left unprotected.
   virtual void move_scanned_end(uint32_t end, const std::vector<PageRun>& moved) = 0;
+  // As Mapping::protect, for scanned pages. It reads only the page tables, and so takes far less time.
+  virtual void protect_scanned(PageRun run) = 0;
   // Reports each scanned page written since the last call.
   virtual void take_written(const std::function<void(uint32_t)>& report) = 0;
 };

@@ -68,6 +68,15 @@ class UserfaultMapping final : public Mapping, public Scanning {
     for (const PageRun run : moved) adopt(run);
   }
 
+  // A scan that reports nothing matches every page.
+  void protect_scanned(PageRun run) override {
+    ScanRequest request{.size = sizeof request,
+                        .flags = kScanProtectsMatches | kScanChecksAsync,
+                        .start = address_of(run.first),
+                        .end = address_of(run.end)};
+    must(ioctl(pagemap_, kPagemapScan, &request), "protect scanned pages");
+  }
+
   void take_written(const std::function<void(uint32_t)>& report) override {
     std::array<ScanRegion, 256> regions;  // With more than 512, `walk_end` can be stale.
     const uint64_t end = address_of(scanned_end_);
