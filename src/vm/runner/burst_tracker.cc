@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include "vm/runner/system.h"
+
 namespace keel::vm {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr uint32_t kStep = 32 * MiB / kPageSize;
 constexpr size_t kEvidence = 512;
 constexpr Duration kSlowestPage = 25us;
 // Changing sides gains nothing for a guest that waits for its replicas anyway. So it must first have written
-// this many pages in a row, while it was held for under a quarter of the time.
+// about this many pages in a row, while it was held for under a quarter of the time.
 constexpr size_t kUnheldPages = 2048;
 constexpr Duration kLull = 50ms;
 // Scanning cannot see that a guest has gone over to small changes, so it stops now and then to find out.
@@ -42,9 +44,11 @@ size_t BurstTracker::send_changes(DaemonLink& link, Packer& packer, const Conten
 }
 
 void BurstTracker::after_cut(Time now, Duration held, size_t whole_pages, size_t epoch_pages) {
-  const Duration took = now - std::exchange(last_cut_, now);
-  const bool fast = took - held <= kSlowestPage * static_cast<int64_t>(whole_pages);
-  unheld_pages_ = fast && 4 * held < took ? unheld_pages_ + whole_pages : 0;
+  // The runner's own time must not count against the guest, or each step would end the burst.
+  const bool fast = now - cut_ended_ - held <= kSlowestPage * static_cast<int64_t>(whole_pages);
+  const bool unheld = 4 * held < now - std::exchange(cut_began_, now);
+  unheld_pages_ =
+      fast && unheld ? std::min(unheld_pages_ + whole_pages, 4 * kUnheldPages) : unheld_pages_ / 2;
   evidence_ = fast ? std::min(evidence_ + whole_pages, 4 * kEvidence) : evidence_ / 2;
   if (!active()) began_ = now;
   const bool pays = scanning_ != nullptr && memory_pages_ <= epoch_pages * kScannedPerSignal;
@@ -56,6 +60,7 @@ void BurstTracker::after_cut(Time now, Duration held, size_t whole_pages, size_t
     step_back();
   }
   if (active()) faults_at_cut_ = page_faults();
+  cut_ended_ = host_now();
 }
 
 void BurstTracker::step_back() {

@@ -42,7 +42,8 @@ class BurstTracker {
   size_t faults_at_cut_ = 0;
   size_t evidence_ = 0;  // Whole pages in the latest run of fast epochs.
   size_t unheld_pages_ = 0;
-  Time last_cut_;
+  Time cut_began_;  // The last one.
+  Time cut_ended_;
   Time began_;
   Time burst_until_;
 };
