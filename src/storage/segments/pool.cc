@@ -10,7 +10,7 @@ constexpr Duration kAskReadersAgain = 10ms;
 constexpr Duration kFindSharedAgain = 2s;
 constexpr uint64_t kWrittenAhead = 2;
 // In RAM one thread makes a file grow more slowly than a busy log fills it.
-constexpr uint64_t kMostGrowths = 3;
+constexpr uint64_t kMostGrowths = 4;
 constexpr uint64_t kZerosShare = 4;  // Zeros are in no hurry, so they go in this share of a write.
 // The store leaves this share of what it could have, up to this much, to its roots and to other programs.
 constexpr uint64_t kLeftShare = 32;

@@ -19,6 +19,8 @@ constexpr uint64_t kYieldedShare = 8;
 constexpr uint64_t kMostBehind = 4;
 // Free beyond what sweeps need, so that the log seldom waits for the file to grow.
 constexpr uint64_t kAhead = 3;
+// A busy store grows this many periods ahead of its log.
+constexpr uint64_t kPeriodsAhead = 4;
 // Each leaves its last segment partly empty, so a sweep takes all only if it follows `replay` of log.
 constexpr uint64_t kMostLanes = 4;
 // Sweeps that follow each other sooner than this say nothing of how busy the store is.
@@ -110,14 +112,20 @@ void Sweeper::take_stock() {
   kept_ = 2 * owed_ + 2 + pool_.used().size() / kCleaningShare;
   const uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded_);
   // On a small volume the least size would keep the room of deleted VMs for ever.
-  const uint64_t least =
-      std::min(std::max(settings_.least, 2 * pages_ * kPageSize + roomier_) / size, usable / 2);
-  target_ = std::min(usable, std::max(2 * pages_ * kPageSize / size, least));
+  const auto size_with = [&](uint64_t more) {
+    const uint64_t twice = 2 * pages_ * kPageSize;
+    const uint64_t least = std::min(std::max(settings_.least, twice + more) / size, usable / 2);
+    return std::min(usable, std::max(twice / size, least));
+  };
+  // Growing can be slower than cleaning, so further room counts only once the store has it.
+  const uint64_t wished = size_with(roomier_);
+  target_ = std::clamp(minus(pool_.held(), kept_ + kAhead), size_with(0), wished);
   // A sweep may write every leaf again, which should be little beside the log between two.
   const uint64_t longest =
       std::clamp(leaves * kSweepsInLap, settings_.replay, kMostBehind / 2 * settings_.replay);
   period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, longest / size));
-  pool_.keep_free(kept_ + kAhead);
+  const uint64_t lead = busy_ ? std::min(kPeriodsAhead * period_, minus(wished, pool_.used().size())) : 0;
+  pool_.keep_free(kept_ + kAhead + lead);
 }
 
 uint64_t Sweeper::still_needed() const { return round_ ? minus(round_->most, round_->taken) : 0; }
@@ -283,8 +291,8 @@ void Sweeper::trade_room_for_speed() {
   const uint64_t slowed = writer_.slowed_bytes() - std::exchange(slowed_at_, writer_.slowed_bytes());
   const Time now = disk_.now();
   const Duration lasted = std::max(now - std::exchange(sweep_began_, now), kShortestSpell);
-  const bool busy = 2 * slowed > logged || logged > settings_.busy_per_s * (lasted / 1ms) / 1000;
-  roomier_ = std::min(busy ? roomier_ + logged : minus(roomier_, logged / 4), pages_ * kPageSize);
+  busy_ = 2 * slowed > logged || logged > settings_.busy_per_s * (lasted / 1ms) / 1000;
+  roomier_ = std::min(busy_ ? roomier_ + logged : minus(roomier_, logged / 4), pages_ * kPageSize);
 }
 
 void Sweeper::start() {

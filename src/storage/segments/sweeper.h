@@ -113,6 +113,7 @@ class Sweeper {
 
   uint64_t slowed_at_ = 0;  // The writer's count when the last sweep began.
   Time sweep_began_ = disk_.now();
+  bool busy_ = false;     // Between the last two sweeps.
   uint64_t roomier_ = 0;  // The bytes by which the store may pass twice its pages.
 
   bool purge_recorded_ = pool_.purged();
