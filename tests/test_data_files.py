@@ -48,7 +48,7 @@ def test_a_running_host_misses_a_later_file(cluster, mistake, renewals):
     mistake(later_file(cluster))
     wait_for(lambda: lives(cluster) == 2, "h2 to return")
     expect_right_on_h2(cluster)
-    assert len(cluster.events(kind="disk_renewed", host="h2")) == 1 + renewals  # The first was when it was empty.
+    assert len(cluster.events(kind="disk_renewed", host="h2")) == 1 + renewals  # One when it was new.
 
 
 def test_a_start_misses_a_later_file(cluster):
