@@ -1,11 +1,16 @@
 // The bytes in a pipe or a socket.
 #pragma once
 
+#include <cstring>
 #include <span>
 #include <string>
 #include <utility>
 
 namespace keel::kernel {
+
+// For a buffer that bytes have only passed through. A checkpoint carries what differs from the last one, so
+// each stale copy of a message would go to two other hosts and three disks.
+inline void wipe(std::span<char> bytes) { explicit_bzero(bytes.data(), bytes.size()); }
 
 class ByteQueue {
  public:
@@ -21,12 +26,12 @@ class ByteQueue {
   void drop(size_t count) {
     taken_ += count;
     // Moving the rest costs no more than taking the first half did.
-    if (taken_ >= size()) bytes_.erase(0, std::exchange(taken_, 0));
+    if (taken_ >= size()) move_to_front();
   }
 
   // Gives back the memory that it does not need. It cannot fail.
   void shrink() {
-    bytes_.erase(0, std::exchange(taken_, 0));
+    move_to_front();
     bytes_.shrink_to_fit();
   }
 
@@ -39,6 +44,13 @@ class ByteQueue {
   }
 
  private:
+  void move_to_front() {
+    const size_t left = size();
+    std::memmove(bytes_.data(), bytes_.data() + taken_, left);
+    wipe({bytes_.data() + left, std::exchange(taken_, 0)});
+    bytes_.resize(left);
+  }
+
   std::string bytes_;
   size_t taken_ = 0;
 };
