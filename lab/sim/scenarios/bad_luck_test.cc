@@ -229,6 +229,34 @@ TEST_F(KeyedRequest, OneThatALinkHoldsWhileItsKeyExpiresDoesNotRunAgain) {
   EXPECT_EQ(recover(), "");  // The guest complains of an order that reaches it twice.
 }
 
+TEST_F(KeyedRequest, OneThatFollowsAnotherCloselyNeedsNoQuestion) {
+  if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
+  ASSERT_TRUE(answered(settle({&D}), kPromptly));
+  settle({&A});
+  drop(a<AskAge>());
+  const Request& request = settle({&D});
+  ASSERT_TRUE(request.submission.idempotency);
+  EXPECT_TRUE(answered(request, kPromptly));
+}
+
+TEST_F(KeyedRequest, AQuestionThatWasFreshWhenItLeftDoesNotHideALongHold) {
+  clients.key_lifetime = 1s;
+  if (clients.requests().size() % 2 == 0) settle({&A});
+  ASSERT_TRUE(answered(settle({&D}), kPromptly));
+  settle({&A});
+  const auto late = hold(from(D) & a<Submit>());
+  const Request& request = settle({&B});
+  Submission held = request.submission;
+  ASSERT_TRUE(held.idempotency);
+  held.client = "gateway-late";
+  D.node().submit(held, [](const auto&) {});
+  ASSERT_TRUE(answered(request, kPromptly));
+  wait(20s);
+  lift(late);
+  wait(kPromised);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(KeyedRequest, TheQuestionOfItsAgeIsRepeated) {
   if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
   drop(once(a<AskAge>()));

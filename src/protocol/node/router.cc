@@ -81,12 +81,15 @@ void Router::on(const HostId& from, Submit submit) {
     }
     context_.send(from, std::move(submitted));
   };
-  const bool awaits_age = submit.tells_age && submit.submission.idempotency;
+  const bool needs_age = submit.tells_age && submit.submission.idempotency;
+  const std::optional<Duration> on_link = link_times_.time_since(submit.last_question, context_.now());
+  if (on_link) submit.submission.count_wait(*on_link);
   add({.submission = std::move(submit.submission),
        .done = answer,
        .origin = Origin{from, submit.call},
        .expected = submit.generation,
-       .awaits_age = awaits_age});
+       .awaits_age = needs_age && !on_link,
+       .asks_age = needs_age && (!on_link || *on_link > LinkTimes::kFresh)});
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
@@ -139,11 +142,12 @@ void Router::on(const HostId&, const Declined& declined) {
 }
 
 void Router::ask_age(uint64_t id) {
-  if (const Call& call = calls_.at(id); call.awaits_age)
+  if (Call& call = calls_.at(id); std::exchange(call.asks_age, false) || call.awaits_age)
     context_.send(call.origin->first, AskAge{call.origin->second, id});
 }
 
 void Router::on(const HostId& from, const AskAge& ask) {
+  last_questions_[from] = ask.question;
   Age age{ask.question};
   if (const auto found = calls_.find(ask.call); found != calls_.end() && found->second.submission.idempotency)
     age.held_for = found->second.submission.idempotency->held_for + (context_.now() - found->second.began);
@@ -180,6 +184,7 @@ void Router::add(Call call) {
   }
   const uint64_t id = ++last_call_;
   call.began = context_.now();
+  if (call.asks_age) link_times_.note(id, call.began);
   bytes_ += call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.emplace(*call.origin, id);
   waiting.calls.insert(id);
@@ -274,6 +279,7 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   call.sent_at = call.reminded_at = now;
   call.missing = false;
   Submit submit{.call = id, .submission = next_try(call), .generation = record.generation, .tells_age = true};
+  if (call.submission.idempotency) submit.last_question = last_questions_[record.holder];
   if (const Bytes at_hand = std::exchange(submit.submission.reply_at_hand, {}); !at_hand.empty())
     submit.reply_at_hand = hash64(at_hand.view(), id);
   // It may arrive so late that another VM has the name.

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 
 #include "protocol/holder/primary.h"
 #include "protocol/node.h"
+#include "protocol/node/link_times.h"
 
 namespace keel {
 
@@ -39,6 +41,7 @@ class Router {
     Time began;
     std::function<bool()> caller_has_left;
     bool awaits_age = false;  // No primary gets it until its origin has answered an AskAge.
+    bool asks_age = false;    // If only to bound the time of later ones.
     uint32_t tries = 0;
     VmId tried_on;
     Generation sent_to;
@@ -87,9 +90,11 @@ class Router {
   Context& context_;
   FindPrimary local_primary_;
   uint64_t last_call_;
-  std::map<uint64_t, Call> calls_;
+  std::unordered_map<uint64_t, Call> calls_;
   std::map<std::string, Waiting> waiting_;
   std::map<Origin, uint64_t> origins_;
+  LinkTimes link_times_;
+  std::map<HostId, uint64_t> last_questions_;  // That each has asked of this host.
   size_t bytes_ = 0;
   Time swept_at_ = kLongAgo;
   Lifetime life_;

@@ -326,9 +326,11 @@ struct Submit {
   Generation generation;                  // Which the sender's record says that the receiver holds.
   bool tells_age = false;                 // The sender answers an AskAge.
   std::optional<uint64_t> reply_at_hand;  // The digest of the submission's, with `call` as its seed.
+  uint64_t last_question = 0;             // Of the AskAges that the sender has had from the receiver.
 };
 
-// No host sees how long a link has held a Submit. So the receiver of one with an idempotency key asks.
+// No host sees how long a link has held a Submit. So the receiver of one with an idempotency key asks, unless
+// its last question is recent (node/link_times.h).
 struct AskAge {
   uint64_t call = 0;
   uint64_t question = 0;

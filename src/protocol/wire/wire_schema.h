@@ -179,8 +179,8 @@ KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, appli
 KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last), (560, checkpoints));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
-KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation), (480, tells_age),
-            (680, reply_at_hand));  // 150 was a count of forgets.
+KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation), (480, tells_age), (680, reply_at_hand),
+            (760, last_question));  // 150 was a count of forgets.
 KEEL_FIELDS(AskAge, (1, call), (2, question));
 KEEL_FIELDS(Age, (1, question), (2, held_for));
 KEEL_FIELDS(Submitted, (1, call), (2, answer), (250, name), (680, is_at_hand));
