@@ -25,14 +25,15 @@ Result<std::string> parse_key(std::string_view text) {
 }
 
 // Keys that were kept below the eighth level have only this, so it must never change.
-std::string fingerprint_of(const HttpRequest& request, const Terms& terms, std::string_view certificate) {
+std::string fingerprint_of(const HttpRequest& request, std::string_view body_digest, const Terms& terms,
+                           std::string_view certificate) {
   std::string parts;
   const auto add = [&](std::string_view part) {
     fmt::format_to(std::back_inserter(parts), "{}:{}", part.size(), part);
   };
   add(request.method);
   add(request.target);
-  add(sha256(request.body));
+  add(body_digest);
   add(certificate);
   std::set<std::string_view> credentials{"authorization", "cookie"};
   credentials.insert(terms.credential_headers.begin(), terms.credential_headers.end());
@@ -74,23 +75,24 @@ Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, co
   if (!key) return pass_on(key);
   const Terms& terms = exposure.terms;
   Caller caller = caller_of(request, terms, *key);
+  const std::string body_digest = sha256(request.body);
   KeyBinding binding{
-      .request =
-          sha256(fmt::format("{} {} {}", request.method, request.target, sha256(request.body))).substr(0, 32),
+      .request = sha256(fmt::format("{} {} {}", request.method, request.target, body_digest)).substr(0, 32),
       .holder = certificate ? short_hash(*key, certificate->holder) : 0,
       .headers = std::move(caller.headers),
       .upload = hash_of_upload(request, *key)};
   const auto taker = [&](std::string_view text) {
     return static_cast<uint32_t>(short_hash(request.stranger->address, text) >> 32);
   };
-  return Idempotency{.key = exposure.hostname + ' ' + *key,
-                     .fingerprint = fingerprint_of(request, terms, certificate ? certificate->sha256 : ""),
-                     .lifetime = std::chrono::seconds(terms.key_lifetime_s),
-                     .freeing_statuses = {terms.no_effect_statuses.begin(), terms.no_effect_statuses.end()},
-                     .binding = encode_binding(std::move(binding)),
-                     .address = taker(""),
-                     .caller = taker(caller.credentials + (certificate ? certificate->holder : "")),
-                     .only_reads = only_reads(request)};
+  return Idempotency{
+      .key = exposure.hostname + ' ' + *key,
+      .fingerprint = fingerprint_of(request, body_digest, terms, certificate ? certificate->sha256 : ""),
+      .lifetime = std::chrono::seconds(terms.key_lifetime_s),
+      .freeing_statuses = {terms.no_effect_statuses.begin(), terms.no_effect_statuses.end()},
+      .binding = encode_binding(std::move(binding)),
+      .address = taker(""),
+      .caller = taker(caller.credentials + (certificate ? certificate->holder : "")),
+      .only_reads = only_reads(request)};
 }
 
 }  // namespace keel::gateway

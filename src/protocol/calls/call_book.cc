@@ -81,13 +81,17 @@ void CallBook::recall() {
     if (call->stage == CallStage::answered && call->effect == Effect::may_have_run &&
         had_no_effect(*call, response(call->id)))
       call->effect = Effect::none;
-    count(index_.calls[call->id] = *call, true);
+    const CallId id = call->id;
+    count(
+        index_.entries[id] = {index_.calls.emplace(id, *call).first, request(id).size(), response(id).size()},
+        true);
+    index_key(*call, true);
   }
 }
 
 const Call* CallBook::find(CallId id) const {
-  const auto found = index_.calls.find(id);
-  return found == index_.calls.end() ? nullptr : &found->second;
+  const auto found = index_.entries.find(id);
+  return found == index_.entries.end() ? nullptr : &found->second.place->second;
 }
 
 const Call* CallBook::with_ticket(uint64_t ticket) const {
@@ -141,18 +145,22 @@ bool CallBook::has_room_for_response(size_t size) const {
   size_t bytes = index_.response_bytes + size;
   for (const auto& [settled, id] : index_.remembered_with_response) {
     if (bytes <= limits::kRememberedCallBytes) break;
-    bytes -= response(id).size();
+    bytes -= index_.entries.at(id).response_bytes;
   }
   return bytes <= limits::kRememberedCallBytes;
 }
 
-void CallBook::count(const Call& call, bool present) {
+void CallBook::index_key(const Call& call, bool present) {
+  if (call.key_is_programs) set_entry(index_.by_key, {call.outlet, call.key}, call.id, present);
+}
+
+void CallBook::count(const Entry& entry, bool present) {
+  const Call& call = entry.place->second;
   const auto add = [present](size_t& sum, size_t amount) { sum = present ? sum + amount : sum - amount; };
   const CallId id = call.id;
   add(index_.callers, call.callers.size());
   for (const Caller& caller : call.callers) set_entry(index_.by_ticket, caller.ticket, id, present);
   if (call.ticket != 0) set_entry(index_.by_last_ticket, call.ticket, id, present);
-  if (call.key_is_programs) set_entry(index_.by_key, {call.outlet, call.key}, id, present);
   if (call.debt != 0 && call.has_effect) set_entry(index_.by_debt, call.debt, id, present);
   if (call.debt != 0 && !call.has_effect)
     present ? void(index_.refusals.insert(call.debt)) : void(index_.refusals.extract(call.debt));
@@ -168,9 +176,9 @@ void CallBook::count(const Call& call, bool present) {
   if (call.stage != CallStage::answered) {
     Usage& usage = index_.unanswered[call.outlet];
     add(usage.calls, 1);
-    return add(usage.bytes, request(id).size());
+    return add(usage.bytes, entry.request_bytes);
   }
-  const size_t size = response(id).size();
+  const size_t size = entry.response_bytes;
   add(index_.response_bytes, size);
   add(index_.paged_bytes, call.paged_bytes);
   if (!call.callers.empty()) return;
@@ -190,16 +198,34 @@ void CallBook::set_text(extension::Kind kind, CallId id, std::string value) {
 
 void CallBook::put(Call call, std::optional<std::string> request, std::optional<std::string> response) {
   const CallId id = call.id;
-  if (const Call* old = find(id)) count(*old, false);
-  if (request) set_text(extension::kCallRequest, id, std::move(*request));
-  if (response) set_text(extension::kCallResponse, id, std::move(*response));
+  const auto [found, is_new] = index_.entries.try_emplace(id);
+  Entry& entry = found->second;
+  // Ids rise.
+  is_new ? void(entry.place = index_.calls.try_emplace(index_.calls.end(), id)) : count(entry, false);
+  const auto replace = [&](extension::Kind kind, std::optional<std::string>& text, size_t& size) {
+    if (!text) return;
+    size = text->size();
+    set_text(kind, id, std::move(*text));
+  };
+  replace(extension::kCallRequest, request, entry.request_bytes);
+  replace(extension::kCallResponse, response, entry.response_bytes);
   set_text(extension::kCall, id, protobuf::encode(call));
-  count(index_.calls[id] = std::move(call), true);
+  Call& kept = entry.place->second;
+  if (std::tie(kept.key_is_programs, kept.key, kept.outlet) !=
+      std::tie(call.key_is_programs, call.key, call.outlet)) {
+    index_key(kept, false);
+    index_key(call, true);
+  }
+  kept = std::move(call);
+  count(entry, true);
 }
 
 void CallBook::erase(CallId id) {
-  count(index_.calls.at(id), false);
-  index_.calls.erase(id);
+  const Entry entry = index_.entries.at(id);
+  count(entry, false);
+  index_key(entry.place->second, false);
+  index_.calls.erase(entry.place);
+  index_.entries.erase(id);
   for (const auto kind : {extension::kCall, extension::kCallRequest, extension::kCallResponse})
     set_text(kind, id, "");
 }

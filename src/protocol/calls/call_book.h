@@ -1,6 +1,7 @@
 // A VM's calls as its state has them, and the ways to find one.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "protocol/calls/call_print.h"
@@ -138,11 +139,20 @@ class CallBook {
     size_t calls = 0;
     size_t bytes = 0;
   };
+  // A call is put several times on its way, among a thousand settled ones, so no put walks down a large tree.
+  struct Entry {
+    std::map<CallId, Call>::iterator place;
+    size_t request_bytes = 0;
+    size_t response_bytes = 0;
+  };
+  struct HashOfId {
+    size_t operator()(CallId id) const { return id.number + (id.generation.value << 40); }
+  };
   struct Index {
     std::map<CallId, Call> calls;
-    std::map<uint64_t, CallId> by_ticket, by_last_ticket;
-    std::map<std::pair<std::string, std::string>, CallId> by_key;
-    std::map<uint64_t, CallId> by_debt;
+    boost::unordered_flat_map<CallId, Entry, HashOfId> entries;
+    boost::unordered_flat_map<uint64_t, CallId> by_ticket, by_last_ticket, by_debt;
+    boost::unordered_flat_map<std::pair<std::string, std::string>, CallId> by_key;
     std::multiset<uint64_t> refusals;                                                      // Their debts.
     std::set<std::pair<uint64_t, CallId>> unheard;                                         // By digest.
     std::set<std::pair<uint64_t, CallId>> resolved, remembered, remembered_with_response;  // As they settled.
@@ -159,7 +169,8 @@ class CallBook {
 
   std::string_view text(extension::Kind kind, CallId id) const;
   void set_text(extension::Kind kind, CallId id, std::string value);
-  void count(const Call& call, bool present);
+  void count(const Entry& entry, bool present);
+  void index_key(const Call& call, bool present);
 
   Journal& journal_;
   Index index_;

@@ -5,7 +5,8 @@
 namespace keel {
 
 void Extensions::index() {
-  for (auto entry = begin(); entry != end(); ++entry) {
+  for (auto entry = all_.begin(); entry != all_.end(); ++entry) {
+    by_name_.insert(entry);
     const uint32_t kind = entry->first.first;
     if (firsts_.empty() || firsts_.back().kind != kind) firsts_.push_back({kind, entry});
   }
@@ -14,14 +15,18 @@ void Extensions::index() {
 void Extensions::set(Name name, std::string value) {
   const uint32_t kind = name.first;
   const auto first = std::ranges::lower_bound(firsts_, kind, {}, &First::kind);
+  const auto known = by_name_.find(name);
   if (!value.empty()) {
-    const const_iterator entry = all_.insert_or_assign(std::move(name), std::move(value)).first;
+    if (known != by_name_.end()) return void((*known)->second = std::move(value));
+    const const_iterator entry =
+        *by_name_.insert(all_.emplace(std::move(name), std::move(value)).first).first;
     if (first == firsts_.end() || first->kind != kind) return void(firsts_.insert(first, {kind, entry}));
     if (entry->first < first->entry->first) first->entry = entry;
     return;
   }
-  const const_iterator entry = find(name);
-  if (entry == end()) return;
+  if (known == by_name_.end()) return;
+  const const_iterator entry = *known;
+  by_name_.erase(known);
   if (entry == first->entry && (++first->entry == end() || first->entry->first.first != kind))
     firsts_.erase(first);
   all_.erase(entry);
@@ -35,8 +40,8 @@ Extensions::const_iterator Extensions::lower_bound(const Name& name) const {
 
 Extensions::const_iterator Extensions::find(const Name& name) const {
   if (!std::ranges::binary_search(firsts_, name.first, {}, &First::kind)) return end();
-  const const_iterator entry = lower_bound(name);
-  return entry != end() && entry->first == name ? entry : end();
+  const auto known = by_name_.find(name);
+  return known != by_name_.end() ? const_iterator(*known) : end();
 }
 
 }  // namespace keel

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -10,7 +11,7 @@ namespace keel {
 // The latest value of each kind and key of device::Extension. It is read as a std::map is.
 //
 // One kind has thousands of entries, and most have one or none. Each request asks for several of the latter,
-// so an index of the kinds answers those without a walk down the tree.
+// so an index of the kinds answers those without a walk down the tree. An index by hash finds the others.
 class Extensions {
  public:
   using Name = std::pair<uint32_t, std::string>;  // The kind and the key.
@@ -45,9 +46,20 @@ class Extensions {
     const_iterator entry;
   };
 
+  // Of an entry's name, given the name or the entry.
+  struct ByName {
+    using is_transparent = void;
+
+    static const Name& name_of(const Name& name) { return name; }
+    static const Name& name_of(Map::iterator entry) { return entry->first; }
+    size_t operator()(const auto& each) const { return boost::hash<Name>()(name_of(each)); }
+    bool operator()(const auto& one, const auto& other) const { return name_of(one) == name_of(other); }
+  };
+
   void index();
 
   Map all_;
+  boost::unordered_flat_set<Map::iterator, ByName, ByName> by_name_;
   std::vector<First> firsts_;  // Of each kind that has any, in order.
 };
 
