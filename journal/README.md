@@ -23,6 +23,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Rolling upgrades start from 0.4.0](decisions/foundations/rolling-upgrades-start-from-0.4.0.md)
 - [The lab apart from the product, and reasons in errors](decisions/foundations/the-lab-apart.md)
 - [Two known issues that no design can fix](decisions/foundations/two-conditions.md)
+- [The parts of a primary](decisions/foundations/the-parts-of-a-primary.md)
+- [One VM's bad state halts that VM](decisions/foundations/a-bulkhead-for-each-vm.md)
 
 ### Replication and moves
 

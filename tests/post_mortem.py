@@ -21,7 +21,7 @@ SHOWN_LINES = 50
 SHOWN_EVENTS = 30
 LAST_WORDS = re.compile(r"^(fatal error: |panic: |SIG[A-Z]+: |Traceback |keel: the guest )", re.MULTILINE)
 # No test asks for these, and a test may well pass after one: the VM resumes, or its policy restarts it.
-RUNNERS_OWN_FAULT = re.compile(r"wrong patch|no patch|runner got signal")
+KEELS_OWN_FAULT = re.compile(r"wrong patch|no patch|runner got signal|Keel met a fault")
 GO_RUNTIMES_CRASH = re.compile(r"^(fatal error: (?!.*(out of memory|cannot allocate))|SIG(SEGV|BUS|ILL): )",
                                re.MULTILINE)
 BENCHS_FOLDER = re.compile(r" are in (\S+/keel-bench-\w+)")  # `keel bench` runs a cluster of its own.
@@ -95,13 +95,14 @@ class Watch:
 
     def ends(self):
         ends = self.events("guest_exited", "runner_failed")
-        return [one for one in ends if one["detail"] != "code 0, signal 0"]
+        faults = [one for one in self.events("halted") if KEELS_OWN_FAULT.search(one["detail"])]
+        return [one for one in ends if one["detail"] != "code 0, signal 0"] + faults
 
     def has_crash_that_no_test_asks_for(self):
         ends = self.ends()
         suspects = {one["vm"] for one in ends if one["detail"] == "code 2, signal 0"}
         return (cores_in(self.cluster.directory)
-                or any(RUNNERS_OWN_FAULT.search(one["detail"]) for one in ends)
+                or any(KEELS_OWN_FAULT.search(one["detail"]) for one in ends)
                 or any(GO_RUNTIMES_CRASH.search(self.keel("vm", "logs", vm)) for vm in suspects))
 
     def find_program(self, program):

@@ -180,7 +180,7 @@ void Operator::send_run_command(const std::string& vm, bool run, const std::shar
     const auto changed = [run, command](const VmRecord& record) -> Result<Goal> {
       if (!command->wanted) return fail(Errc::unavailable, "the operator has gone");
       Goal goal = record.goal;
-      if (!goal.deleted) goal.run = run;
+      if (!goal.deleted) goal.set_running(run);
       return goal;
     };
     const auto done = [command](const Result<VmRecord>& made) { command->answered |= made.has_value(); };

@@ -17,6 +17,7 @@ Generation last_recovery(const VmRecord& record, const device::Origin& origin) {
 }
 
 void take_status(const VmStatus& vm, Original& original) {
+  if (vm.has_fault) return;  // It may yet be started.
   if (vm.state == VmState::halted && vm.committed == vm.last) original.fate = Original::Fate::ended;
   for (const StreamStatus& stream : vm.streams) {
     if (stream.checked) original.senders[stream.outlet] = vm.generation;

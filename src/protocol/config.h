@@ -20,6 +20,8 @@ struct NodeConfig {
   // The host's record names another place, so this Node will never vote.
   std::function<void()> on_disowned = [] {};
   uint64_t clock = 0;  // Names its monotonic clock for as long as that runs. With 0, each life has another.
+  bool checks_each_tick =
+      false;  // Every primary's devices, as at a takeover. Only a simulation has the time.
 };
 
 }  // namespace keel

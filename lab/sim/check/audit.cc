@@ -133,6 +133,8 @@ void Audit::sent(const HostId& from, const Message& message) {
 
 void Audit::reported(const HostId& host, const Event& event) {
   if (event.kind == EventKind::replica_created) vm(event.vm_id).replica(host).named(event.replica);
+  if (event.kind == EventKind::halted && event.detail.starts_with(kFaultInState) && event.vm != has_bad_state)
+    sim_.fail("{} halted {}: {}", host, event.vm, event.detail);
 }
 
 void Audit::recovered(const HostId& host, const Recovered& recovered) {

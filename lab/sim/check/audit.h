@@ -41,6 +41,7 @@ class Audit {
   // The generation of the request that a host is handling at this moment, if it is handling one.
   std::optional<Route> handling;
   std::optional<HostId> rotten;  // The one host that has reason to report damage.
+  std::string has_bad_state;     // The one VM that has reason to be halted for a fault.
   bool store_went_back = false;  // And has not been rebuilt.
 
  private:

@@ -53,6 +53,7 @@ void Host::start() {
                     life_->outlets, *this, evidence_,      life_->pulse,  *this};
   NodeConfig config = world_.setup.node;
   config.self = name;
+  config.checks_each_tick = world_.setup.checks_each_tick;
   config.place = place;
   config.address = machine.value;
   config.probe = [this, &process](const std::string& address, const std::function<void(bool)>& done) {

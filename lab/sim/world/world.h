@@ -29,8 +29,9 @@ struct Setup {
                                       .least = 4 * MiB,
                                       .new_key = storage::segments::Settings::tiny(1).new_key},
                          .scrub_bytes_per_s = 0};
-  size_t outlets = 1;    // With more, each program is given some of them, in some order.
-  bool backups = false;  // Of one VM.
+  size_t outlets = 1;            // With more, each program is given some of them, in some order.
+  bool backups = false;          // Of one VM.
+  bool checks_each_tick = true;  // As in NodeConfig.
   Tracer tracer;
 };
 

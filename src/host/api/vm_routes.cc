@@ -58,7 +58,7 @@ template <bool run>
 void set_running(const Services& services, const Exchange& exchange) {
   const auto change = [](const VmRecord& record) {
     Goal goal = record.goal;
-    goal.run = run;
+    goal.set_running(run);
     return goal;
   };
   change_goal(services, exchange, change);

@@ -34,9 +34,27 @@ Calls::Calls(Context& context, const VmRecord& record, Journal& journal, PageCac
   debts_.read_calls_with(std::bind_front(&Calls::outcome_of, this));
 }
 
+// A report could free a call to be sent again, so none comes from a state that has proved bad. Later holders
+// then take this one as having crashed.
 Calls::~Calls() {
-  if (!handed_over_) leave_flights();
-  leave_uncommitted();
+  lease_->store(kLongAgo);
+  if (std::uncaught_exceptions() > 0) return;
+  hooks_.bulkhead.run([this] {
+    check();
+    if (!handed_over_) leave_flights();
+    leave_uncommitted();
+  });
+}
+
+void Calls::check() const {
+  size_t open = 0;
+  for (const auto& [id, call] : book_.all()) {
+    open += call.stage == CallStage::open ? 1 : 0;
+    KEEL_ASSERT_VM(open_.contains(id) == (call.stage == CallStage::open));
+    for (const Caller& caller : call.callers) KEEL_ASSERT_VM(book_.with_ticket(caller.ticket) == &call);
+  }
+  KEEL_ASSERT_VM(open == open_.size());
+  for (const auto& [due, id] : due_) KEEL_ASSERT_VM(open_.contains(id));
 }
 
 void Calls::resume() {
@@ -296,7 +314,7 @@ void Calls::end_without_effect(Call call, CallError error, std::string_view why)
 
 // Its effect is known, though the service has given it no response.
 void Calls::end_unsent(Call call, CallError error, std::string_view why) {
-  KEEL_ASSERT(call.effect != Effect::may_have_run);
+  KEEL_ASSERT_VM(call.effect != Effect::may_have_run);
   const CallId id = call.id;
   call.stage = CallStage::answered;
   call.senders.clear();
@@ -369,7 +387,7 @@ void Calls::drop_read(const Call& call) {
 
 // Nobody has to find out what became of a call that is no payment.
 void Calls::end_unanswered(Call call, CallError error, std::string_view why) {
-  KEEL_ASSERT(!call.has_effect);
+  KEEL_ASSERT_VM(!call.has_effect);
   const std::vector<Caller> callers = std::move(call.callers);
   close(call.id);
   book_.erase(call.id);

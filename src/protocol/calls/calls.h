@@ -48,6 +48,7 @@ class Calls final : public Device {
     std::function<void()> cut;
     std::function<void(EventKind, const std::string&)> note;
     std::function<bool()> is_crowded;  // Then other VMs' answers wait for `give_answer`.
+    Bulkhead bulkhead;
   };
 
   // `record` follows the holder's.
@@ -63,6 +64,7 @@ class Calls final : public Device {
   void taken(const GuestInput& input) override;
   bool take(Epoch& epoch, Secrets& secrets) override;
   void program_ended() override;
+  void check() const override;
   std::optional<CallOutcome> outcome_of(uint64_t debt) const;
 
   // calls_keys.cc

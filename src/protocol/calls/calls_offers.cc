@@ -57,7 +57,7 @@ void Calls::store_offered() {
 bool Calls::store_response(CallId id) {
   const auto open = open_.find(id);
   if (open == open_.end()) return true;
-  KEEL_ASSERT(open->second.state == Open::State::answered);
+  KEEL_ASSERT_VM(open->second.state == Open::State::answered);
   const Bytes response = open->second.last.response;
   Call call = *book_.find(id);
   if (!book_.has_room_for_response(response.size())) {

@@ -254,12 +254,12 @@ void Calls::dial(CallId id, CallOutlet& outlet) {
   Open& open = open_.at(id);
   open.state = Open::State::dialing;
   const std::weak_ptr flight = open.flight = std::make_shared<Flight>();
-  outlet.ping([this, id, flight](const Result<>& connected) {
+  outlet.ping(hooks_.bulkhead.guard([this, id, flight](const Result<>& connected) {
     if (flight.expired()) return;
     open_.at(id).flight.reset();
     on_attempt(id, {Delivery::unsent, connected ? "" : connected.error().message});
     pump(lease_->load());
-  });
+  }));
 }
 
 std::string Calls::why_no_resend(const Call& call, const CallOutlet* outlet) const {
@@ -289,10 +289,10 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
   Open& open = open_.at(id);
   open.state = Open::State::flying;
   open.flight = std::make_shared<Flight>();
-  open.flight->on_end = [this, id] {
+  open.flight->on_end = hooks_.bulkhead.guard([this, id] {
     on_attempt(id, std::exchange(open_.at(id).flight, nullptr)->attempt);
     pump(lease_->load());
-  };
+  });
   open.revoked = std::make_shared<std::atomic<bool>>(false);
   outlet.send(std::move(*request), {lease_, resend_deadline(call), open.revoked},
               [flight = open.flight](Attempt attempt) {

@@ -72,12 +72,11 @@ void Calls::ask_callee(CallId id, Submission submission, Callback<std::string> d
   open.state = Open::State::flying;
   const std::weak_ptr flight = open.flight = std::make_shared<Flight>();
   const auto has_left = [flight] { return flight.expired(); };
-  context_.submit(
-      std::move(submission),
-      [has_left, done = std::move(done)](Result<std::string> reply) {
-        if (!has_left()) done(std::move(reply));
-      },
-      has_left);
+  context_.submit(std::move(submission),
+                  hooks_.bulkhead.guard([has_left, done = std::move(done)](Result<std::string> reply) {
+                    if (!has_left()) done(std::move(reply));
+                  }),
+                  has_left);
 }
 
 void Calls::submit(const Call& call) {
@@ -130,14 +129,15 @@ void Calls::on_refusal(const Call& call, const Error& error) {
       return end_with(call, CallError::in_doubt,
                       "took it, and its program or an operator ended it without a response");
     case Errc::not_found:
-      return read_present_id(
-          context_.directory, call.callee,
-          [this, id, error, flight = std::weak_ptr(open.flight)](const Result<VmId>& present) {
-            if (flight.expired()) return;
-            const Call& now = *book_.find(id);
-            present&&* present != now.callee_id ? follow_name(now, *present)
-                                                : wait_for_callee(id, Delivery::unsent, error);
-          });
+      return read_present_id(context_.directory, call.callee,
+                             hooks_.bulkhead.guard([this, id, error, flight = std::weak_ptr(open.flight)](
+                                                       const Result<VmId>& present) {
+                               if (flight.expired()) return;
+                               const Call& now = *book_.find(id);
+                               present&&* present != now.callee_id
+                                   ? follow_name(now, *present)
+                                   : wait_for_callee(id, Delivery::unsent, error);
+                             }));
     case Errc::too_old:
     case Errc::conflict:
       if (!call.has_effect && !call.is_single_use) {
@@ -163,8 +163,9 @@ void Calls::on_not_run(const Call& call, std::string why) {
   if (!call.has_effect) return end_with(call, CallError::not_sent, why);
   const CallId id = call.id;
   context_.directory.read(
-      call.callee, [this, id, why = std::move(why),
-                    flight = std::weak_ptr(open_.at(id).flight)](const Result<VmRecord>& callee) {
+      call.callee,
+      hooks_.bulkhead.guard([this, id, why = std::move(why),
+                             flight = std::weak_ptr(open_.at(id).flight)](const Result<VmRecord>& callee) {
         if (flight.expired()) return;
         if (!callee && callee.error().code != Errc::not_found)
           return wait_for_callee(id, Delivery::unknown, callee.error());
@@ -173,7 +174,7 @@ void Calls::on_not_run(const Call& call, std::string why) {
           return end_with(now, CallError::not_sent, why);
         end_with(now, CallError::in_doubt,
                  why + ". It has changed its primary since, and may have run it before");
-      });
+      }));
 }
 
 void Calls::wait_for_callee(CallId id, Delivery delivery, const Error& error) {

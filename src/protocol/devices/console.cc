@@ -103,6 +103,13 @@ std::string Console::record(CheckpointNumber /*number*/) {
   return std::exchange(changes_, {});
 }
 
+// Readings search the series by offset, and count back from the end.
+void Console::check() const {
+  const ConsoleNotes notes = notes_in(journal_);
+  KEEL_ASSERT_VM(std::ranges::is_sorted(notes.series, {}, &ConsoleCursor::offset));
+  KEEL_ASSERT_VM(notes.series.empty() || notes.series.back().offset <= end());
+}
+
 Console::Reading Console::read(const ConsoleQuery& query) const {
   const ConsoleNotes notes = notes_in(journal_);
   const uint64_t in_journal = journal_start();

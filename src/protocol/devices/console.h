@@ -64,6 +64,7 @@ class Console final : public Device {
 
   bool take(Epoch& epoch, Secrets& secrets) override;
   std::string record(CheckpointNumber number) override;
+  void check() const override;
 
   uint64_t end() const;
   Reading read(const ConsoleQuery& query) const;

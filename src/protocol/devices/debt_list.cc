@@ -61,7 +61,7 @@ void DebtList::append(std::vector<Debt> debts) {
 
 void DebtList::decide(uint64_t id, SwapVerdict verdict) {
   const auto debt = std::ranges::find(entries_, id, &Debt::id);
-  KEEL_ASSERT(debt != entries_.end());
+  KEEL_ASSERT_VM(debt != entries_.end());
   debt->verdict = verdict;
   record(*debt);
 }

@@ -92,7 +92,6 @@ class Debts {
   const Stray& stray() const { return stray_; }
   bool awaits_collection() const;
   bool holds_program() const;
-  bool would_hold(const Program& next) const;  // Whatever else the present one turns out to be owed.
   void note_running();
   void note_payment();
   void note_ending(bool has_call_open);  // It has had a SIGTERM.

@@ -42,6 +42,10 @@ class Device {
   virtual void add_pending(std::vector<PendingOutput>& /*all*/) const {}
   virtual std::string trouble() const { return ""; }  // Why some output waits, if any does.
   virtual void describe(VmStatus& /*status*/) const {}
+
+  // Asserts its invariants, between steps. A failure halts the VM (state/bulkhead.h), so they must hold of
+  // what every release has stored.
+  virtual void check() const = 0;
 };
 
 // In the order in which they take an epoch.

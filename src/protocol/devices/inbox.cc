@@ -362,6 +362,25 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
                       std::move(submission.body), owner};
 }
 
+void Inbox::check() const {
+  const DeviceState& state = journal_.state();
+  KEEL_ASSERT_VM(open_.size() == state.open.size() + queued_.size());
+  for (const auto& [ticket, taken] : state.open) {
+    const auto open = open_.find(taken.key);
+    KEEL_ASSERT_VM(open != open_.end() && open->second.taken && open->second.ticket == ticket);
+  }
+  Load all;
+  for (const auto& [owner, load] : loads_) {
+    all.open += load.open;
+    all.waiting += load.waiting;
+    all.queued_bytes += load.queued_bytes;
+  }
+  KEEL_ASSERT_VM(all.open == open_.size() && all.queued_bytes == queued_bytes_);
+  KEEL_ASSERT_VM(all.waiting == waiting_count_ && waiting_count_ <= queued_.size());
+  for (const auto& [name, marks] : state.tables)
+    KEEL_ASSERT_VM(marks.begin <= marks.indexed && marks.indexed <= marks.end);
+}
+
 void Inbox::hold(GuestRequest request) {
   if (!queued_.contains(request.ticket)) return;  // An operator has ended it.
   Load& load = loads_.at(request.owner);
@@ -473,7 +492,7 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
 std::optional<Result<std::string>> Inbox::verdict(const Idempotency& idempotency) const {
   if (const Result<> valid = KeyTable::check(idempotency); !valid) return pass_on(valid);
   if (const Idempotency* open = tables_->keys().find_open(idempotency.key)) {
-    KEEL_ASSERT(!KeyTable::is_repeat(*open, idempotency));  // A repeat waits outside.
+    KEEL_ASSERT_VM(!KeyTable::is_repeat(*open, idempotency));  // A repeat waits outside.
   } else if (std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency); !kept) {
     if (!tables_->keys().may_have_forgotten(idempotency)) return std::nullopt;
     return fail(Errc::unavailable,

@@ -122,6 +122,7 @@ class Inbox {
   bool has_waiting() const { return waiting_count_ > 0; }
   size_t given_untaken() const { return queued_.size() - waiting_count_; }
   size_t older_than(Duration age) const;
+  void check() const;  // As in Device.
 
  private:
   struct Waiter {

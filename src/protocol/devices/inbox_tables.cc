@@ -10,7 +10,7 @@ InboxTables::InboxTables(Journal& journal, Sources sources)
 }
 
 void InboxTables::reopen() {
-  KEEL_ASSERT(pages_.size() == 0);
+  KEEL_ASSERT_VM(pages_.size() == 0);
   keys_ = std::make_unique<KeyTable>(journal_, pages_, sources_.random, sources_.now);
   awaited_.emplace(journal_, pages_, sources_.random, sources_.after_commit);
   if (journal_.state().has_paged_clients())

@@ -114,7 +114,7 @@ bool PagedClients::would_fit(const DeviceState& state) {
 
 void PagedClients::move_in() {
   const DeviceState& state = journal_.state();
-  KEEL_ASSERT(!state.has_paged_clients());
+  KEEL_ASSERT_VM(!state.has_paged_clients());
   // 0.1.0 recorded a name only with its first reply.
   for (const auto& [ticket, taken] : state.open) {
     if (state.replies.clients().find(taken.key.client) == nullptr)

@@ -79,7 +79,7 @@ void Stream::fence_earlier() {
   fence_at_.reset();
   // It is the token of the first real open, so it changes nothing if it lands after that.
   context_.ports.outlets.named(outlet_).open(name_, {token_.generation, 1},
-                                             attempt_.guard([this](const Result<Opened>& opened) {
+                                             guard([this](const Result<Opened>& opened) {
                                                if (!opened) fence_at_ = context_.now() + kOverdue;
                                              }));
 }
@@ -95,8 +95,7 @@ void Stream::open() {
   if (!failing_since_) quiet_since_ = context_.now();
   stage_ = Stage::opening;
   ++token_.attempt;
-  context_.ports.outlets.named(outlet_).open(name_, token_,
-                                             attempt_.guard([this](const Result<Opened>& opened) {
+  context_.ports.outlets.named(outlet_).open(name_, token_, guard([this](const Result<Opened>& opened) {
                                                opened ? on_opened(for_guest(*opened)) : close(opened.error());
                                              }));
 }
@@ -151,7 +150,7 @@ void Stream::send_batch() {
   context_.ports.outlets.named(outlet_).send(
       name_, token_,
       {for_service(first), {begin, begin + static_cast<ptrdiff_t>(count)}, for_service(settled_)},
-      attempt_.guard([this, first, count](Result<std::vector<Outcome>> outcomes) {
+      guard([this, first, count](Result<std::vector<Outcome>> outcomes) {
         if (outcomes) outcomes = for_guest(std::move(*outcomes));
         on_outcomes(first, count, std::move(outcomes));
       }));
@@ -185,7 +184,7 @@ void Stream::look() {
     progressed();
     pump(lease_deadline_);
   };
-  context_.ports.outlets.named(outlet_).open(name_, token_, attempt_.guard(seen));
+  context_.ports.outlets.named(outlet_).open(name_, token_, guard(seen));
 }
 
 void Stream::take(std::vector<Outcome> outcomes) {
@@ -233,7 +232,7 @@ void Stream::close(const Error& error) {
   attempt_.renew();
   if (fenced_ && !verified_ && !replaced_) {
     ask_if_replaced(context_.ports.outlets.named(outlet_), name_,
-                    attempt_.guard([this](bool replaced) { replaced_ = replaced; }));
+                    guard([this](bool replaced) { replaced_ = replaced; }));
   }
   pump(lease_deadline_);
 }

@@ -6,6 +6,7 @@
 
 #include "base/lifetime.h"
 #include "protocol/replica/replica.h"
+#include "protocol/state/bulkhead.h"
 #include "protocol/state/state.h"
 
 namespace keel {
@@ -21,6 +22,7 @@ class Stream {
     std::function<void(Outcome)> deliver;   // In order, each once.
     std::function<void()> verified;         // The service agrees with the adopted checkpoint.
     std::function<void(std::string)> halt;  // It does not: someone has lost data.
+    Bulkhead bulkhead;
   };
 
   Stream(Context& context, const Replica& local, Generation generation, std::string outlet,
@@ -48,6 +50,11 @@ class Stream {
 
   const StreamState& state() const { return devices_.stream(outlet_); }
   void note(EventKind kind, const std::string& detail) const;
+  // For an answer to the present attempt.
+  template <class Function>
+  auto guard(Function function) const {
+    return attempt_.guard(hooks_.bulkhead.guard(std::move(function)));
+  }
   void open();
   // The service counts from 1, and the guest of an imported VM from further on.
   std::vector<Outcome> for_guest(std::vector<Outcome> outcomes) const;

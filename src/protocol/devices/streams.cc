@@ -25,7 +25,8 @@ void Streams::update_in_use() {
         outlet, context_, local_, generation_, outlet, state(),
         Stream::Hooks{.deliver = [this, outlet](Outcome outcome) { answered(outlet, std::move(outcome)); },
                       .verified = [this] { lift_ceilings(); },
-                      .halt = hooks_.halt});
+                      .halt = hooks_.halt,
+                      .bulkhead = hooks_.bulkhead});
   }
 }
 
@@ -203,6 +204,15 @@ void Streams::describe(VmStatus& status) const {
   // A copy that has never run has sent nothing that a service could contradict.
   status.stream_checked = state().import.open || state().origin || lineage::awaits_start(state()) ||
                           std::ranges::all_of(status.streams, &StreamStatus::checked);
+}
+
+void Streams::check() const {
+  KEEL_ASSERT_VM(state().outlets.size() <= limits::kOutlets);
+  for (const std::string& outlet : in_use_) KEEL_ASSERT_VM(streams_.contains(outlet));
+  for (const auto& [outlet, stream] : state().streams) {
+    KEEL_ASSERT_VM(stream.inherited.outcomes.size() <= stream.inherited.last);
+    KEEL_ASSERT_VM(stream.swaps.empty() || std::ranges::count(in_use_, outlet) == 1);
+  }
 }
 
 }  // namespace keel

@@ -14,6 +14,7 @@ class Streams final : public Device {
     std::function<void(Outcome)> deliver;  // As the program numbers its swaps.
     std::function<void()> cut;
     std::function<void(std::string)> halt;
+    Bulkhead bulkhead;
   };
 
   // All of `journal` is committed when this is called.
@@ -46,6 +47,7 @@ class Streams final : public Device {
   void add_pending(std::vector<PendingOutput>& all) const override;
   std::string trouble() const override;
   void describe(VmStatus& status) const override;
+  void check() const override;
 
  private:
   const DeviceState& state() const { return journal_.state(); }

@@ -42,6 +42,9 @@ std::string UsedNumbers::record(CheckpointNumber /*number*/) {
   return {};
 }
 
+// Or the present program's numbers would pass for an earlier one's, and could be used again.
+void UsedNumbers::check() const { KEEL_ASSERT_VM(span_.begin <= table_.end()); }
+
 void UsedNumbers::hear(const GuestCall& call) {
   if (call.ticket != kernel_notes::kTicket) return;
   const auto [kind, number, detail] = kernel_notes::note_in(call);

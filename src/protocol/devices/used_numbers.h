@@ -31,6 +31,7 @@ class UsedNumbers final : public Device {
   bool take(Epoch& epoch, Secrets& secrets) override;
   std::string record(CheckpointNumber number) override;
   void program_ended() override { forget_all(); }
+  void check() const override;
 
  private:
   struct Question {

@@ -128,7 +128,7 @@ EndVerdict Accounts::foresee_end() const {
 }
 
 std::optional<EndVerdict> Accounts::judge_end_at_rest() {
-  KEEL_ASSERT(!guest_.runs());
+  KEEL_ASSERT_VM(!guest_.runs());
   EndFacts facts = end_facts();
   if (facts.has_paid && tenure_.serves_http()) {
     if (!guest_.knows_owing()) return std::nullopt;

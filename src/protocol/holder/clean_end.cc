@@ -1,5 +1,7 @@
 #include "protocol/holder/clean_end.h"
 
+#include "protocol/state/bulkhead.h"
+
 #include "base/result.h"
 
 namespace keel {
@@ -20,7 +22,7 @@ EndVerdict judge_end(const EndFacts& facts) {
 }
 
 std::string_view why_unclean(EndVerdict verdict) {
-  KEEL_ASSERT(verdict != EndVerdict::clean);
+  KEEL_ASSERT_VM(verdict != EndVerdict::clean);
   switch (verdict) {
     case EndVerdict::undeclared:
       return "has paid, and nothing says when it is safe to end";

@@ -26,20 +26,20 @@ MachineStart Guest::describe_start(std::vector<SwapNumbers> outlets) const {
 }
 
 void Guest::start(MachineStart start, std::function<void(Epoch)> on_epoch) {
-  KEEL_ASSERT(!run_);
+  KEEL_ASSERT_VM(!run_);
   tenure_.activity.machine_started();
   forget_owing();
   clock_.reset();
   clock_reading_.reset();
   start.alive = tenure_.local.grants().guest_alive();
-  start.on_epoch = [this, on_epoch = std::move(on_epoch)](Epoch epoch) {
+  start.on_epoch = tenure_.bulkhead.guard([this, on_epoch = std::move(on_epoch)](Epoch epoch) {
     run_->note_arrived(epoch);
     runner_trouble_.clear();
     failures_ = 0;
     tenure_.context.runner_failed_at = kLongAgo;
     on_epoch(std::move(epoch));
-  };
-  start.on_failure = [this](const Error& error) { on_failure(error); };
+  });
+  start.on_failure = tenure_.bulkhead.guard([this](const Error& error) { on_failure(error); });
   // After a failure, that also brings forward the epoch which shows that all is well.
   start.report_up = tenure_.state().up_after || failures_ > 0;
   run_ = std::make_unique<Run>(tenure_.context.ports.machines, std::move(start), tenure_.leased_time,
@@ -103,11 +103,12 @@ void Guest::look_at_kernel() {
   const auto on_read = [this](const Result<bool>& old) {
     if (old && !old_kernel_) old_kernel_ = *old;
   };
-  tenure_.context.ports.machines.is_kernel_old(tenure_.meta().vm, kernel_reading_.emplace().guard(on_read));
+  tenure_.context.ports.machines.is_kernel_old(tenure_.meta().vm,
+                                               tenure_.guard(kernel_reading_.emplace(), on_read));
 }
 
 bool Guest::knows_owing() {
-  KEEL_ASSERT(!run_);
+  KEEL_ASSERT_VM(!run_);
   if (owing_ || owing_reading_ || !may_start()) return owing_.has_value();
   const auto on_read = [this](Result<Owing> read) {
     owing_reading_.reset();
@@ -117,7 +118,7 @@ bool Guest::knows_owing() {
     tenure_.wake();
   };
   tenure_.context.ports.machines.read_owed(tenure_.meta().vm, tenure_.guest_sizes(),
-                                           owing_reading_.emplace().guard(on_read));
+                                           tenure_.guard(owing_reading_.emplace(), on_read));
   return false;
 }
 
@@ -136,7 +137,8 @@ bool Guest::knows_clock() {
     clock_reading_.reset();
     if (read.error().code == Errc::corrupt) tenure_.local.mark_damaged(read.error().message);
   };
-  tenure_.context.ports.machines.read_clock(tenure_.meta().vm, clock_reading_.emplace().guard(on_read));
+  tenure_.context.ports.machines.read_clock(tenure_.meta().vm,
+                                            tenure_.guard(clock_reading_.emplace(), on_read));
   return clock_.has_value();
 }
 

@@ -22,6 +22,9 @@ network::Device::Hooks GuestNetwork::hooks() {
     const auto peer = context.peers.find(host);
     return host == context.self() || (peer != context.peers.end() && !peer->second.silent(context.now()));
   };
+  const auto look_up = [this](const std::string& name, Callback<std::vector<network::Ipv4>> done) {
+    tenure_.context.ports.resolver.look_up(name, tenure_.bulkhead.guard(std::move(done)));
+  };
   return {.now = [&context] { return context.now(); },
           .deliver = [this](const Bytes& batch) { guest_.run()->machine().deliver_packets(batch); },
           .send = [&context](const HostId& edge,
@@ -30,7 +33,7 @@ network::Device::Hooks GuestNetwork::hooks() {
           .after_commit = [this](OutputCommit::Action action) { output_.after_commit(std::move(action)); },
           .is_leased = [this] { return tenure_.leased(); },
           .is_up = is_up,
-          .look_up = std::bind_front(&Resolver::look_up, &context.ports.resolver)};
+          .look_up = look_up};
 }
 
 // Nothing of a drill's reaches the world, and a VM that is being imported has no state yet.

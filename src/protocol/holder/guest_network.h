@@ -26,6 +26,7 @@ class GuestNetwork final : public Device {
   void add_pending(std::vector<PendingOutput>& all) const override;
   std::string trouble() const override;
   void describe(VmStatus& status) const override;
+  void check() const override { device_->check(); }
 
  private:
   // All that the filter is made of.

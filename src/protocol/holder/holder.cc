@@ -1,7 +1,5 @@
 #include "protocol/holder/holder.h"
 
-#include "protocol/calls/calls.h"
-
 namespace keel {
 
 Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
@@ -13,12 +11,14 @@ Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord&
       membership_(context, local, group_),
       recruiter_(context, local, group_),
       takeover_(std::make_unique<Takeover>(context, local, group_, membership_, warmup, patience,
-                                           [this] { advance(); })) {}
+                                           [this] { advance(); })),
+      is_halted_(!record.goal.fault.empty()) {}
 
 void Holder::tick() {
+  if (must_claim_again()) return end(Handover{group_.record(), group_.generation(), group_.committed()});
   group_.tick();
-  if (primary_) {
-    primary_->tick();
+  if (has_resumed()) {
+    if (primary_ && !bulkhead_.run([this] { primary_->tick(); })) return;
     note_changes();
     if (!leaving_ || !leaving_->claim) membership_.advance(false);
     if (claim_open()) membership_.stand_by();
@@ -32,18 +32,23 @@ void Holder::tick() {
   advance();
 }
 
+// Only a tick acts on this, since a fault may be caught beneath any other call into the primary.
+bool Holder::must_claim_again() const {
+  return fault() || (is_halted_ && group_.record().goal.fault.empty());
+}
+
 bool Holder::at_rest() const {
   const VmRecord& record = group_.record();
   const auto wanted = [&](const Member& member) {
     return std::ranges::count(record.goal.hosts, member.host) > 0;
   };
-  return protected_ && !paused_ && group_.log().base() == group_.log().last() && !leaving_ &&
-         !context_.leaving && !record.goal.primary && !record.goal.stand_in && !membership_.changing() &&
-         std::ranges::all_of(record.members, wanted);
+  return !must_claim_again() && protected_ && !paused_ && group_.log().base() == group_.log().last() &&
+         !leaving_ && !context_.leaving && !record.goal.primary && !record.goal.stand_in &&
+         !membership_.changing() && std::ranges::all_of(record.members, wanted);
 }
 
 void Holder::on_promise() {
-  if (primary_ && membership_.changing()) membership_.advance(false);
+  if (has_resumed() && membership_.changing()) membership_.advance(false);
   advance();
 }
 
@@ -56,7 +61,11 @@ void Holder::advance() {
     if (takeover_) return;
   }
   const bool handing_over = leaving_ && leaving_->began;
-  primary_->advance(handing_over);
+  if (is_halted_) {
+    group_.commit([](CheckpointNumber) {});
+  } else if (!bulkhead_.run([&] { primary_->advance(handing_over); })) {
+    return;
+  }
   group_.trim();
   if (handing_over && ready_to_leave()) return leave();
   if (leaving_ && leaving_->asked_at != kLongAgo && !handing_over) keep_heir_close();
@@ -67,8 +76,12 @@ Result<> Holder::finish_takeover() {
   if (!journal) return pass_on(journal);
   if (!*journal) return {};
   takeover_.reset();
-  primary_ = std::make_unique<Primary>(context_, local_, group_, std::move(**journal), [this] { advance(); });
-  local_.note(EventKind::resumed, group_.generation(), host_list(group_.record().members));
+  const auto resume = [&] {
+    primary_ = std::make_unique<Primary>(context_, local_, group_, std::move(**journal), bulkhead_,
+                                         [this] { advance(); });
+  };
+  if (!is_halted_ && bulkhead_.run(resume))
+    local_.note(EventKind::resumed, group_.generation(), host_list(group_.record().members));
   hooks_.resumed();
   return {};
 }
@@ -106,7 +119,7 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   // Its HTTP outlets are named before it asks about them.
   for (const auto& [host, follower] : group_.followers()) {
     heartbeats[host].check_outlet |= asks;
-    if (primary_) add_missing(heartbeats[host].check_http_outlets, primary_->calls().outlets_in_use());
+    if (primary_) add_missing(heartbeats[host].check_http_outlets, primary_->call_outlets());
   }
 }
 
@@ -120,11 +133,24 @@ void Holder::note_changes() {
   }
 }
 
+void Holder::describe_halt(VmStatus& status) const {
+  status.has_fault = true;
+  if (must_claim_again()) {
+    status.state = VmState::starting;
+    status.reason = fault() ? fmt::format("{}, and is halting it", kFaultInState) : "starting after its halt";
+    return;
+  }
+  // A host of 0.6.0 would take a halt to be for good, and let a copy run beside the VM.
+  status.state = context_.level() >= kNinthLevel ? VmState::halted : VmState::paused;
+  status.reason = fmt::format("{} ({}); `keel vm start {}` tries again", kFaultInState,
+                              group_.record().goal.fault, status.name);
+}
+
 VmStatus Holder::status() {
   VmStatus status{.name = group_.record().name,
                   .id = group_.record().id,
                   .generation = group_.generation(),
-                  .fully_protected = primary_ && group_.fully_protected(),
+                  .fully_protected = has_resumed() && group_.fully_protected(),
                   .last = group_.log().last().number,
                   .committed = group_.committed(),
                   .replicas = group_.describe()};
@@ -133,7 +159,7 @@ VmStatus Holder::status() {
     status.reason = takeover_->describe();
     return status;
   }
-  primary_->describe(status);
+  if (is_halted_ || !bulkhead_.run([&] { primary_->describe(status); })) describe_halt(status);
   if (status.state != VmState::running) return status;
   if (!has_lease()) {
     status.state = VmState::paused;

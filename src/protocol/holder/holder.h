@@ -1,5 +1,9 @@
 // The holder of one generation of a VM, from its won claim until it is deposed or hands over.
 // Destroying it stops the guest.
+//
+// A holder whose primary meets a fault in the VM's state ends, and its host claims the VM again with that
+// fault in the record. The holder of such a record keeps the replicas, and has no primary. It ends at a
+// start.
 #pragma once
 
 #include "protocol/holder/membership.h"
@@ -13,7 +17,7 @@ namespace keel {
 class Holder {
  public:
   struct Hooks {
-    std::function<void()> resumed;  // It now has a Primary.
+    std::function<void()> resumed;  // Its takeover is over.
     // It is finished, and must be destroyed. The holder that an offer's record names is to take over at once.
     std::function<void(std::optional<Handover> offer)> ended;
   };
@@ -45,7 +49,9 @@ class Holder {
 
   Group& group() { return group_; }
   Takeover* takeover() { return takeover_.get(); }
-  Primary* primary() { return primary_.get(); }
+  bool has_resumed() const { return !takeover_; }
+  Primary* primary() { return fault() ? nullptr : primary_.get(); }
+  const std::optional<std::string>& fault() const { return bulkhead_.fault(); }  // That its own primary met.
   Duration lease_lost_for() { return context_.now() - group_.lease_deadline(); }
   void on_promise();
   bool has_lease() { return lease_lost_for() < Duration{}; }
@@ -63,6 +69,8 @@ class Holder {
   };
 
   Result<> finish_takeover();
+  bool must_claim_again() const;
+  void describe_halt(VmStatus& status) const;
   void note_changes();
   std::optional<Leaving> reason_to_leave();
   Health health();
@@ -86,6 +94,8 @@ class Holder {
   Membership membership_;
   Recruiter recruiter_;
   std::unique_ptr<Takeover> takeover_;
+  const bool is_halted_;
+  Bulkhead bulkhead_;
   std::unique_ptr<Primary> primary_;
   std::optional<Leaving> leaving_;
   Time leave_after_ = kLongAgo;

@@ -47,7 +47,7 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   for (const auto& to : {record.goal.primary, record.goal.stopover}) {
     if (!to || *to == context_.self() || membership_.changing()) continue;
     // A hand-over would make a rehearsal begin again, and lose the new files.
-    if (primary_->restarting() && !leaving_) continue;
+    if (primary_ && primary_->restarting() && !leaving_) continue;
     // Behind a full link an heir is current only now and then, and must not start over each time.
     const ReplicaState state = group_.state_of(*to);
     if (state == ReplicaState::current ||
@@ -174,7 +174,7 @@ void Holder::leave() {
 bool Holder::ready_to_leave() const {
   if (context_.now() - *leaving_->began > kLastCheckpoint) return true;
   const CheckpointNumber last = group_.log().last().number;
-  if (!primary_->at_rest() || group_.committed() < last) return false;
+  if ((primary_ && !primary_->at_rest()) || group_.committed() < last) return false;
   const auto heir = group_.followers().find(leaving_->heir);
   return heir == group_.followers().end() || heir->first == context_.self() || !heir->second.feeder ||
          heir->second.feeder->vote() >= last || heir_silent();

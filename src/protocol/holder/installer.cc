@@ -23,7 +23,7 @@ Bytes Installer::install(const Program& program, Duration up_after, const Bytes&
                          std::string_view why) {
   Guest& guest = parts_.guest;
   Journal& journal = tenure_.journal;
-  KEEL_ASSERT(!guest.runs() && journal.state().exit);
+  KEEL_ASSERT_VM(!guest.runs() && journal.state().exit);
   if (guest.clock().wall_ns != 0) journal.record(as_event(guest.clock()));
   program_life_.renew();
   std::string changes(sizeof(PatchHeader), '\0');
@@ -71,7 +71,7 @@ void Installer::follow_policy() {
   const auto on_loaded = [this, program](const Result<Bytes>& image) { restart_by_policy(program, image); };
   tenure_.context.ports.machines.load_again(tenure_.meta().vm, tenure_.guest_sizes(), program,
                                             current ? current->executable : std::nullopt,
-                                            program_life_.guard(on_loaded));
+                                            tenure_.guard(program_life_, on_loaded));
 }
 
 void Installer::restart_by_policy(const Program& program, const Result<Bytes>& image) {

@@ -45,7 +45,7 @@ void Lobby::insert(Turn turn, Call call, const KeyTable* keys) {
   bytes_ += call.bytes;
   const Call& kept = calls_.emplace(turn, std::move(call)).first->second;
   if (kept.wait == Inbox::Wait::pages) return void(for_pages_.insert(turn));
-  KEEL_ASSERT(kept.wait == Inbox::Wait::keys && kept.keyed && kept.keyed->idempotency);
+  KEEL_ASSERT_VM(kept.wait == Inbox::Wait::keys && kept.keyed && kept.keyed->idempotency);
   for_keys_.insert(turn);
   by_key_.emplace(key_of(kept).key, turn);
   if (keys == nullptr) return void(woken_.insert(turn));

@@ -18,6 +18,7 @@ OutputCommit::OutputCommit(Tenure& tenure, const Devices& devices)
       pacer_(tenure.context, tenure.local, tenure.group) {}
 
 void OutputCommit::cut(Bytes changes, Haste haste) {
+  check_sound();
   Journal& journal = tenure_.journal;
   ties::add(journal, tenure_.activity.take_ties());
   note_eighth_level(journal);
@@ -40,6 +41,7 @@ void OutputCommit::cut_if_changed() {
 }
 
 void OutputCommit::after_commit(Action action) {
+  check_sound();
   // Events not yet in the log will be in its next checkpoint.
   const CheckpointNumber number = group_.log().last().number + (tenure_.journal.changed() ? 1 : 0);
   if (number > group_.committed() || !tenure_.replicated())
@@ -83,23 +85,31 @@ void OutputCommit::release_committed() {
   advance_commit_point();
   if (!tenure_.replicated()) return;
   while (!held_.empty() && held_.front().number <= group_.committed()) {
+    check_sound();
     const Held held = std::move(held_.front());
     held_.pop_front();
     held.action();
   }
   if (tenure_.leased()) {
-    for (const Action& action : std::exchange(awaiting_lease_, {})) action();
+    for (const Action& action : std::exchange(awaiting_lease_, {})) {
+      check_sound();
+      action();
+    }
   }
 }
 
 void OutputCommit::pump() {
-  KEEL_ASSERT(tenure_.replicated());
-  for (Device* device : devices_) device->pump(group_.lease_deadline());
+  KEEL_ASSERT_VM(tenure_.replicated());
+  for (Device* device : devices_) {
+    check_sound();
+    device->pump(group_.lease_deadline());
+  }
 }
 
 void OutputCommit::release_for_images() {
   for (; !awaiting_images_.empty(); awaiting_images_.pop_front()) {
     if (tenure_.local.images_will_hold() < awaiting_images_.front().number) return group_.tell_commit();
+    check_sound();
     awaiting_images_.front().action();
   }
 }

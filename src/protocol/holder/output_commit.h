@@ -8,6 +8,7 @@
 // - If all of that was committed already, it runs only under the lease, since a later holder may have gone
 // on.
 // - Actions that wait for a commit run in the order in which they were given.
+// - Once the bulkhead is broken, nothing is cut and no action runs. A step that is still under way ends here.
 #pragma once
 
 #include "protocol/devices/device.h"
@@ -49,6 +50,7 @@ class OutputCommit {
     Action action;
   };
 
+  void check_sound() const { KEEL_ASSERT_VM(!tenure_.bulkhead.fault()); }
   void advance_commit_point();
 
   Tenure& tenure_;

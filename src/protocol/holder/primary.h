@@ -20,7 +20,11 @@ class UsedNumbers;
 class Primary {
  public:
   // `wake` must lead to `advance`, and may destroy this.
-  Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake);
+  //
+  // Any call may throw if the VM's state is bad, so it belongs in `bulkhead`. `submit`, `on` and the
+  // questions about health and outlets enter that themselves.
+  Primary(Context& context, Replica& local, Group& group, Journal journal, Bulkhead bulkhead,
+          std::function<void()> wake);
   ~Primary();
 
   void tick();
@@ -35,12 +39,12 @@ class Primary {
   bool leased() const { return tenure_.leased(); }
   Generation generation() const { return tenure_.generation(); }
 
+  const Bulkhead& bulkhead() const { return tenure_.bulkhead; }
   const DeviceState& state() const { return tenure_.state(); }
   ImageSizes guest_sizes() const { return tenure_.guest_sizes(); }
   Lifecycle& lifecycle() { return lifecycle_; }
   Reception& reception() { return reception_; }
   network::Device& network() { return network_.device(); }
-  const Streams& streams() const { return streams_; }
   const Calls& calls() const { return *calls_; }
 
   // primary_requests.cc
@@ -70,6 +74,8 @@ class Primary {
   // These two are of streams and calls.
   OutletNames outlets_in_use() const;
   bool held_up(const std::string& outlet) const;
+  OutletNames fenced_outlets() const;
+  OutletNames call_outlets() const;
   ConsoleEnd console_end() const;
   void describe(VmStatus& status) const;
   VmMeasures measure();
@@ -80,6 +86,7 @@ class Primary {
   void send_outputs();
   bool has_started();  // False for a copy until its first start, which it records.
   void read_pages();
+  void check() const;
   void halt(std::string reason);
 
   // primary_epochs.cc
@@ -94,6 +101,7 @@ class Primary {
   void record_exit(GuestExit exit);
 
   // primary_requests.cc
+  void route(Submission submission, Callback<std::string> done, std::function<bool()> caller_has_left);
   void answer_callee(const Submission& question, Callback<std::string> done);
   Result<> check_imported() const;
   Result<> may_copy_in() const;

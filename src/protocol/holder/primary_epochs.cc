@@ -76,7 +76,7 @@ void Primary::on_epoch(Epoch epoch) {
 }
 
 void Primary::take_epoch(Epoch epoch) {
-  KEEL_ASSERT(guest_.runs());
+  KEEL_ASSERT_VM(guest_.runs());
   Run& run = *guest_.run();
   const bool corrupt = !is_plausible(epoch);
   if (corrupt) {

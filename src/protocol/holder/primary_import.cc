@@ -63,6 +63,7 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
       tenure_.journal.record(as_event(std::optional<RestartProgress>()));
     lifecycle_.resume_restart();
     streams_.start_from_state();
+    check();
     output_.cut();
   }
   output_.after_commit([done = std::move(done)] { done({}); });

@@ -10,6 +10,11 @@ namespace keel {
 
 void Primary::submit(Submission submission, Callback<std::string> done,
                      std::function<bool()> caller_has_left) {
+  bulkhead().run([&] { route(std::move(submission), std::move(done), std::move(caller_has_left)); });
+}
+
+void Primary::route(Submission submission, Callback<std::string> done,
+                    std::function<bool()> caller_has_left) {
   if (output_.is_full()) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   if (asks_for_waits(submission)) return done(encode_waits(leased() ? admission_->waits() : Waits{}));
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
@@ -47,7 +52,8 @@ void Primary::read_console(const ConsoleQuery& query, Callback<ConsoleText> done
       answer(fail(Errc::unavailable, "the primary's replica is being repaired: {}", read.error().message));
     };
     output_.once_in_images(tenure_.group.committed(), [this, pages = reading.pages, on_read] {
-      tenure_.context.ports.store.read_pages(tenure_.meta().vm, Space::state, pages, life_.guard(on_read));
+      tenure_.context.ports.store.read_pages(tenure_.meta().vm, Space::state, pages,
+                                             tenure_.guard(life_, on_read));
     });
     output_.release_for_images();
   });
@@ -92,11 +98,13 @@ void Primary::give_up_call(CallId id, Callback<GivenUp> done) {
 }
 
 void Primary::on(const HostId& from, const CallReport& report) {
-  if (!calls_->on(report)) return;
-  output_.after_commit([this, from, taken = CallReportTaken{report.vm, report.call, report.sender}] {
-    tenure_.context.send(from, taken);
+  bulkhead().run([&] {
+    if (!calls_->on(report)) return;
+    output_.after_commit([this, from, taken = CallReportTaken{report.vm, report.call, report.sender}] {
+      tenure_.context.send(from, taken);
+    });
+    tenure_.wake();
   });
-  tenure_.wake();
 }
 
 Result<> Primary::may_copy_in() const {

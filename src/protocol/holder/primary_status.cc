@@ -13,13 +13,24 @@ namespace keel {
 
 OutletNames Primary::outlets_in_use() const {
   OutletNames names = streams_.in_use();
-  add_missing(names, calls_->outlets_in_use());
+  add_missing(names, call_outlets());
   return names;
 }
 
 bool Primary::held_up(const std::string& outlet) const {
-  return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.held_up(outlet)
-                                                           : calls_->cannot_reach(outlet);
+  const auto is_held_up = [&] {
+    return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.held_up(outlet)
+                                                             : calls_->cannot_reach(outlet);
+  };
+  return bulkhead().ask(is_held_up).value_or(false);
+}
+
+OutletNames Primary::fenced_outlets() const {
+  return bulkhead().ask([this] { return streams_.fenced(); }).value_or(OutletNames{});
+}
+
+OutletNames Primary::call_outlets() const {
+  return bulkhead().ask([this] { return calls_->outlets_in_use(); }).value_or(OutletNames{});
 }
 
 ConsoleEnd Primary::console_end() const {

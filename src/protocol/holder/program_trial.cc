@@ -48,7 +48,7 @@ ProgramTrial::ProgramTrial(Context& context, MachineStart start, const NewProgra
       secrets_(std::move(secrets)),
       wake_(std::move(wake)),
       commit_(std::move(commit)) {
-  KEEL_ASSERT(program.files || !commit_);
+  KEEL_ASSERT_VM(program.files || !commit_);
   start_.on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); };
   start_.on_failure = [this](Error error) { decide_and_wake(tl::unexpected(std::move(error))); };
   start_.on_started = [this] {

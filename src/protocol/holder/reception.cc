@@ -179,7 +179,7 @@ void Reception::move_clients_to_pages() {
 
 void Reception::ask_calling_vm(const Awaited::Session& session, const std::vector<uint64_t>& numbers) {
   const std::function<void(const std::vector<uint64_t>&)> conclude =
-      life_.guard([this, session](const std::vector<uint64_t>& ended) {
+      tenure_.guard(life_, [this, session](const std::vector<uint64_t>& ended) {
         inbox_.waiting_clients().hear_ended(session, ended, context_.now());
       });
   std::string owner;
@@ -219,7 +219,7 @@ void Reception::ask_for_pages() {
   };
   read_since_ = tenure_.leased_time.now();
   context_.ports.store.read_pages(tenure_.meta().vm, Space::state, pages().take_wanted(),
-                                  reading_.emplace().guard(on_read));
+                                  tenure_.guard(reading_.emplace(), on_read));
 }
 
 bool Reception::reading_hangs() const {

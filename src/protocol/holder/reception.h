@@ -46,6 +46,7 @@ class Reception final : public Device {
   void tick(bool guest_runs) override;
   void program_ended() override;
   void describe(VmStatus& status) const override;
+  void check() const override { inbox_.check(); }
 
  private:
   // Waits for the guest's last epoch, which shows what it has taken.

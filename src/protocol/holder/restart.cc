@@ -123,7 +123,7 @@ void Restart::become(State state) {
 }
 
 void Restart::enter(RestartPhase phase, Bytes changes) {
-  KEEL_ASSERT(phase > progress_.phase);
+  KEEL_ASSERT_VM(phase > progress_.phase);
   if (earlier_ && !replace_earlier()) return;
   progress_.phase = phase;
   since_ = heard_outlet_ = now();
@@ -164,7 +164,7 @@ void Restart::load(const Release& release, ImageSizes sizes, Callback<Bytes> don
   work_.asked = true;
   tenure_.context.ports.machines.load_again(
       tenure_.meta().vm, sizes, release.program, release.executable,
-      life_.guard([this, done = std::move(done)](const Result<Bytes>& image) {
+      tenure_.guard(life_, [this, done = std::move(done)](const Result<Bytes>& image) {
         work_.asked = false;
         if (!image && image.error().code == Errc::corrupt) {
           tenure_.local.mark_damaged(image.error().message);
@@ -210,14 +210,14 @@ void Restart::step(Rehearsing& state) {
     become(Rehearsing{.pauses_old = true});
   }
   if ((pauses_old_program() && guest_.runs()) || std::exchange(work_.asked, true)) return;
-  output_.snapshot_disk(life_.guard([this](const Result<std::shared_ptr<const DiskSnapshot>>& disk) {
+  output_.snapshot_disk(tenure_.guard(life_, [this](const Result<std::shared_ptr<const DiskSnapshot>>& disk) {
     if (!disk) {
       refuse(disk.error());
       return tenure_.wake();
     }
     // After the disk, so that no time which is noted there lies ahead.
     tenure_.context.ports.machines.read_clock(
-        tenure_.meta().vm, life_.guard([this, disk = *disk](const Result<GuestClock>& clock) {
+        tenure_.meta().vm, tenure_.guard(life_, [this, disk = *disk](const Result<GuestClock>& clock) {
           clock ? begin_rehearsal(disk, *clock) : refuse(clock.error());
           tenure_.wake();
         }));
@@ -250,7 +250,7 @@ void Restart::step(Storing& state) {
     Bytes erased = tidy_shelf(all);
     shelf::Place place{.bytes = static_cast<uint32_t>(file.size())};
     while (std::ranges::count(all.in_use, place.slot, &shelf::Place::slot) > 0) ++place.slot;
-    KEEL_ASSERT(place.valid());
+    KEEL_ASSERT_VM(place.valid());
     next.executable = all.in_use.emplace_back(place);
     tenure_.journal.record(as_event(all));
     output_.cut(std::move(erased));

@@ -22,7 +22,7 @@ bool is_in_doubt(const Release& old, const std::optional<GuestExit>& old_exit) {
 }  // namespace
 
 void Restart::step(Staging&) {
-  KEEL_ASSERT(!guest_.runs());
+  KEEL_ASSERT_VM(!guest_.runs());
   if (!means_.installer.may_install()) return;
   const Release& next = progress_.next;
   // A kernel takes its files back as it starts, and this one will not be started.
@@ -89,9 +89,9 @@ std::optional<Result<>> Restart::lay_files(const NewProgram& with, ImageSizes si
       means.console.print(console, {}, true);
       if (!changes.empty()) means.output.cut(std::move(changes));
     };
-    work_.trial =
-        std::make_unique<ProgramTrial>(tenure_.context, std::move(machine), with,
-                                       Secrets(devices(), with.program.environment), tenure_.on_wake, commit);
+    work_.trial = std::make_unique<ProgramTrial>(tenure_.context, std::move(machine), with,
+                                                 Secrets(devices(), with.program.environment),
+                                                 tenure_.on_wake, tenure_.bulkhead.guard(commit));
   }
   auto verdict = work_.trial->advance(now(), tenure_.group.lease_deadline(), output_.room());
   if (verdict && !*verdict && verdict->error().code == Errc::corrupt)

@@ -27,7 +27,7 @@ void Restart::step(Announcing& state) {
     if (callee.empty() || callee == tenure_.meta().name) continue;
     ++state.unanswered;
     // It may answer at once, so the next tick takes the step.
-    context.ask_about(callee, life_.guard([&state, callee](const std::optional<VmStatus>& status) {
+    context.ask_about(callee, tenure_.guard(life_, [&state, callee](const std::optional<VmStatus>& status) {
       --state.unanswered;
       if (status && (status->restarting == "finishing" || status->restarting == "stopping"))
         state.ending = callee;

@@ -28,6 +28,11 @@ struct Tenure {
   Generation generation() const { return group.generation(); }
   void note(EventKind kind, const std::string& detail = "") { local.note(kind, generation(), detail); }
   void wake() const { std::function{on_wake}(); }  // It may destroy this.
+  // For every callback that a port or another VM is given.
+  template <class Function>
+  auto guard(const Lifetime& life, Function function) const {
+    return life.guard(bulkhead.guard(std::move(function)));
+  }
 
   // With fewer members, a commit would not include a backup.
   bool replicated() const { return record().members.size() == kReplicas; }
@@ -44,6 +49,7 @@ struct Tenure {
   Group& group;
   Activity& activity;
   std::function<void()> on_wake;
+  Bulkhead bulkhead;
   Journal journal;
   Debts debts{journal};
   LeasedClock leased_time;

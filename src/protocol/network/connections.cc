@@ -57,7 +57,7 @@ Connection* Connections::find(const Ends& ends) {
 }
 
 Connection& Connections::open(const Ends& ends, Permit permit, Time now) {
-  KEEL_ASSERT(table_.size() < kMost || table_.contains(ends));
+  KEEL_ASSERT_VM(table_.size() < kMost || table_.contains(ends));
   journal_.record(as_note(extension::kConnection, key_of(ends), permit));
   return table_[ends] = {.permit = std::move(permit), .opened_at = now};
 }
@@ -71,7 +71,7 @@ Connections::Owner Connections::owner() const {
 }
 
 void Connections::set_owner(const Owner& owner) {
-  KEEL_ASSERT(table_.empty());
+  KEEL_ASSERT_VM(table_.empty());
   journal_.record(as_note(extension::kConnectionsOwner, "", owner));
 }
 

@@ -160,6 +160,13 @@ void Device::finish_step() {
   if (!awaits_cut_) release();
 }
 
+void Device::check() const {
+  KEEL_ASSERT_VM(!awaits_cut_ && uncut_bytes_ <= held_bytes_);
+  KEEL_ASSERT_VM(invitations_.size() <= invited_.size());
+  KEEL_ASSERT_VM(connections_.size() <= Connections::kMost);
+  KEEL_ASSERT_VM(traffic().unfinished.size() <= Traffic::kMostListed);
+}
+
 void Device::release() {
   awaits_cut_ = false;
   if (uncut_.empty()) return;

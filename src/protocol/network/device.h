@@ -71,6 +71,8 @@ class Device {
   void forget_unfinished() { connections_.forget_unfinished(); }
   void clear_traffic() { connections_.clear_traffic(); }
 
+  void check() const;  // Asserts its invariants, between steps.
+
   // For operators.
   ConnectionList list_connections() const { return connections_.list(hooks_.now()); }
   size_t held_bytes() const { return held_bytes_; }

@@ -7,6 +7,7 @@
 #include "protocol/holder/places.h"
 #include "protocol/limits.h"
 #include "protocol/node/parts.h"
+#include "protocol/node/primary_entry.h"
 #include "protocol/program/declarations.h"
 #include "protocol/releases/guest_sizes.h"
 #include "protocol/releases/runs.h"
@@ -76,13 +77,6 @@ void swap_sizes(Directory& directory, const VmRecord& seen, VmId vm, ImageSizes 
   });
 }
 
-// Without the lease, another primary may have changed the VM since, so this one's state answers nothing.
-Primary* if_leased(Primary* primary) { return primary != nullptr && primary->leased() ? primary : nullptr; }
-
-tl::unexpected<Error> not_yet() {
-  return fail(Errc::unavailable, "the VM is paused, or has no primary here at present");
-}
-
 }  // namespace
 
 Node::Node(NodeConfig config, Ports ports, Recovered recovered)
@@ -121,12 +115,12 @@ void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRe
 }
 
 void Node::delete_settled(const std::string& name, GoalChange change, Callback<VmRecord> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  if (primary == nullptr) return done(not_yet());
   const auto fencing = [this, name](GoalChange any, Callback<VmRecord> changed) {
     change_goal(name, std::move(any), std::move(changed), /*fences=*/true);
   };
-  primary->lifecycle().deletion(fencing).add(std::move(change), std::move(done));
+  pass_to(if_leased(parts_->primary(name)), done, [&](Primary& primary) {
+    primary.lifecycle().deletion(fencing).add(std::move(change), std::move(done));
+  });
 }
 
 void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
@@ -254,156 +248,146 @@ std::vector<Sighting> Node::sightings(const Submission& submission) const {
 }
 
 void Node::trace(const Submission& submission, Callback<Fate> done) {
-  Primary* primary = if_leased(parts_->primary(submission.vm));
-  primary != nullptr ? primary->reception().trace(submission, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(submission.vm)), done,
+          [&](Primary& primary) { primary.reception().trace(submission, std::move(done)); });
 }
 
 void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
-  Primary* primary = if_leased(parts_->primary(seen.id));
-  if (primary == nullptr) return done(not_yet());
-  primary->pin_sizes([this, seen, sizes, done = std::move(done)](const Result<>& pinned) {
+  const auto swap = [this, seen, sizes, done](const Result<>& pinned) {
     pinned ? swap_sizes(parts_->context.directory, seen, seen.id, sizes, kGoalTries, done)
            : done(pass_on(pinned));
-  });
+  };
+  pass_to(if_leased(parts_->primary(seen.id)), done, [&](Primary& primary) { primary.pin_sizes(swap); });
 }
 
 std::optional<VmMeasures> Node::measure(VmId vm) {
   Primary* primary = parts_->primary(vm);
-  return primary != nullptr ? std::optional(primary->measure()) : std::nullopt;
+  return primary != nullptr ? primary->bulkhead().ask([&] { return primary->measure(); }) : std::nullopt;
 }
 
 Result<ImageSizes> Node::guest_sizes(VmId vm) const {
-  const Primary* primary = parts_->primary(vm);
-  if (primary == nullptr) return not_yet();
-  return primary->guest_sizes();
+  return read_from(parts_->primary(vm), [](const Primary& primary) { return primary.guest_sizes(); });
 }
 
 void Node::read_console(const std::string& name, const ConsoleQuery& query, Callback<ConsoleText> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->read_console(query, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.read_console(query, std::move(done)); });
 }
 
 std::vector<ConsoleEnd> Node::console_ends() const {
   std::vector<ConsoleEnd> ends;
   for (const auto& [id, vm] : parts_->vms) {
-    const Primary* primary = parts_->primary(id);
-    ends.push_back(primary != nullptr ? primary->console_end() : ConsoleEnd{id});
+    ends.push_back(
+        read_from(parts_->primary(id), std::mem_fn(&Primary::console_end)).value_or(ConsoleEnd{id}));
   }
   return ends;
 }
 
 void Node::note_console_filed(VmId vm, const ConsoleCursor& cursor) {
-  if (Primary* primary = parts_->primary(vm)) primary->note_console_filed(cursor);
+  if (Primary* primary = parts_->primary(vm))
+    primary->bulkhead().run([&] { primary->note_console_filed(cursor); });
 }
 
 void Node::list_clients(const std::string& name, const std::string& after, Callback<ClientPage> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->reception().list_clients(after, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.reception().list_clients(after, std::move(done)); });
 }
 
 void Node::assign_client(const std::string& name, const std::string& client, const std::string& owner,
                          Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->reception().assign_client(client, owner, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.reception().assign_client(client, owner, std::move(done)); });
 }
 
 void Node::forget_client(const std::string& name, const std::string& client, Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->reception().forget_client(client, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.reception().forget_client(client, std::move(done)); });
 }
 
 void Node::list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->reception().list_requests(std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.reception().list_requests(std::move(done)); });
 }
 
 void Node::abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->reception().abandon_requests(filter, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.reception().abandon_requests(filter, std::move(done)); });
 }
 
 void Node::mark_for_rollout(const std::string& name, uint64_t revision,
                             const std::optional<std::string>& base, Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->lifecycle().mark_for_rollout(revision, base, std::move(done))
-                     : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.lifecycle().mark_for_rollout(revision, base, std::move(done)); });
 }
 
 void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->set_concurrency(concurrency, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.set_concurrency(concurrency, std::move(done)); });
 }
 
 void Node::defer_moves_to_pages(Time until) { parts_->context.next_move_to_pages = until; }
 
 Result<uint64_t> Node::early_releases(VmId vm) const {
-  const Primary* primary = parts_->primary(vm);
-  if (primary == nullptr) return not_yet();
-  return count_early_releases(primary->state());
+  return read_from(parts_->primary(vm),
+                   [](const Primary& primary) { return count_early_releases(primary.state()); });
 }
 
 bool Node::knows_restart(VmId vm, uint64_t id) const {
-  Primary* primary = parts_->primary(vm);
-  return primary != nullptr && primary->lifecycle().knows_restart(id);
+  const auto knows = [id](Primary& primary) { return primary.lifecycle().knows_restart(id); };
+  return read_from(parts_->primary(vm), knows).value_or(false);
 }
 
 Result<UnnamedRestarts> Node::unnamed_restarts(VmId vm) const {
-  const Primary* primary = parts_->primary(vm);
-  if (primary == nullptr) return not_yet();
-  return unnamed_restarts_in(primary->state());
+  return read_from(parts_->primary(vm),
+                   [](const Primary& primary) { return unnamed_restarts_in(primary.state()); });
 }
 
 Result<Releases> Node::releases(VmId vm) const {
-  const Primary* primary = parts_->primary(vm);
-  if (primary == nullptr) return not_yet();
-  return releases_in(primary->state());
+  return read_from(parts_->primary(vm), [](const Primary& primary) { return releases_in(primary.state()); });
 }
 
 void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done) {
-  Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->snapshot_disk(std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(vm)), done,
+          [&](Primary& primary) { primary.snapshot_disk(std::move(done)); });
 }
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->lifecycle().begin_restart(std::move(request), std::move(done))
-                     : done(not_yet());
+  pass_to(if_leased(parts_->primary(vm)), done,
+          [&](Primary& primary) { primary.lifecycle().begin_restart(std::move(request), std::move(done)); });
 }
 
 void Node::copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done) {
-  Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->copy_in(attempt, pieces, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(vm)), done,
+          [&](Primary& primary) { primary.copy_in(attempt, pieces, std::move(done)); });
 }
 
 void Node::declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->lifecycle().declare(seen, wanted, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(vm)), done,
+          [&](Primary& primary) { primary.lifecycle().declare(seen, wanted, std::move(done)); });
 }
 
 void Node::owed_swaps(const std::string& name, const Acknowledgement& seen, Callback<DebtReport> done) {
-  Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->owed_swaps(seen, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.owed_swaps(seen, std::move(done)); });
 }
 
 Result<std::optional<Program>> Node::program(VmId vm) const {
-  const Primary* primary = parts_->primary(vm);
-  if (primary == nullptr) return not_yet();
-  return primary->state().program;
+  return read_from(parts_->primary(vm), [](const Primary& primary) { return primary.state().program; });
 }
 
 void Node::import_part(VmId vm, uint64_t number, Bytes changes, Callback<> done) {
-  Primary* primary = parts_->primary(vm);
-  primary != nullptr ? primary->import_part(number, std::move(changes), std::move(done)) : done(not_yet());
+  pass_to(parts_->primary(vm), done,
+          [&](Primary& primary) { primary.import_part(number, std::move(changes), std::move(done)); });
 }
 
 void Node::amend_import(VmId vm, const Amendment& amendment, Callback<> done) {
-  Primary* primary = if_leased(parts_->primary(vm));
-  primary != nullptr ? primary->amend_import(amendment, std::move(done)) : done(not_yet());
+  pass_to(if_leased(parts_->primary(vm)), done,
+          [&](Primary& primary) { primary.amend_import(amendment, std::move(done)); });
 }
 
 void Node::end_import(VmId vm, uint64_t parts, std::vector<DeviceEvent> events, Callback<> done) {
-  Primary* primary = parts_->primary(vm);
-  primary != nullptr ? primary->end_import(parts, std::move(events), std::move(done)) : done(not_yet());
+  pass_to(parts_->primary(vm), done,
+          [&](Primary& primary) { primary.end_import(parts, std::move(events), std::move(done)); });
 }
 
 }  // namespace keel

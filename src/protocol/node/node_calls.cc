@@ -6,16 +6,13 @@
 // VM never has that. Only an operator who says so can do without it.
 #include "protocol/calls/calls.h"
 #include "protocol/node/parts.h"
+#include "protocol/node/primary_entry.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
 
 constexpr Duration kSurveyWait = 1s;
-
-tl::unexpected<Error> no_primary() {
-  return fail(Errc::unavailable, "the VM is paused, or has no primary here at present");
-}
 
 // `present` is the generation that asks, which begins no attempt at a call in doubt.
 bool has_ceased(const HostReport& report, const std::string& vm, Generation present) {
@@ -104,27 +101,27 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
 }  // namespace
 
 void Node::list_calls(const std::string& name, Callback<CallList> done) {
-  Primary* primary = parts_->primary(name);
-  primary != nullptr && primary->leased() ? primary->list_calls(std::move(done)) : done(no_primary());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.list_calls(std::move(done)); });
 }
 
 void Node::list_connections(const std::string& name, const Callback<network::ConnectionList>& done) {
-  Primary* primary = parts_->primary(name);
-  primary != nullptr && primary->leased() ? done(primary->network().list_connections()) : done(no_primary());
+  const auto list = [](Primary& primary) { return primary.network().list_connections(); };
+  done(read_from(if_leased(parts_->primary(name)), list));
 }
 
 void Node::give_up_call(const std::string& name, CallId id, Callback<GivenUp> done) {
-  Primary* primary = parts_->primary(name);
-  primary != nullptr && primary->leased() ? primary->give_up_call(id, std::move(done)) : done(no_primary());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.give_up_call(id, std::move(done)); });
 }
 
 void Node::resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done) {
   const Primary* asked = parts_->primary(name);
-  if (asked == nullptr || !asked->leased()) return done(no_primary());
+  if (asked == nullptr || !asked->leased()) return done(not_yet());
   const Generation generation = asked->generation();
   const auto resolve = [=, this](Result<> allowed) {
     Primary* primary = parts_->primary(name);
-    if (primary == nullptr || primary->generation() != generation) return done(no_primary());
+    if (primary == nullptr || primary->generation() != generation) return done(not_yet());
     const Call* now = primary->calls().in_doubt(id);
     if (allowed && now != nullptr && resolution != Resolution::sent && !now->original_id)
       allowed = check_reports(*now);
@@ -132,7 +129,7 @@ void Node::resolve_call(const std::string& name, CallId id, Resolution resolutio
     const bool needs_proof =
         resolution == Resolution::not_sent && now != nullptr && !now->is_known_to_have_run();
     if (!allowed && (needs_proof || !allowed.error().is(reason::kUnproven))) return done(allowed);
-    primary->resolve_call(id, resolution, done);
+    primary->bulkhead().run([&] { primary->resolve_call(id, resolution, done); });
   };
   const Call* call = asked->calls().in_doubt(id);
   if (call == nullptr || resolution == Resolution::sent) return resolve({});

@@ -273,7 +273,8 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [](OneOf<BackupOrders, BackupReports> auto&) {},               // The daemon takes these.
                  [](OneOf<network::Announcement, network::Outbound> auto&) {},  // So does its edge.
                  [&](OneOf<network::Attachment, network::Inbound> auto& m) {
-                   if (Primary* held = primary(m.vm)) held->network().on(from, m);
+                   if (Primary* held = primary(m.vm))
+                     held->bulkhead().run([&] { held->network().on(from, m); });
                  },
                  [&](DataProbe&) { context.send(from, DataEcho{}); },
                  [&](DataEcho&) { context.peers[from].probed_since.reset(); },

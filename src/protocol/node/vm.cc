@@ -44,7 +44,7 @@ bool Vm::unwanted_by(const VmRecord& record) const {
 
 // A holder goes on renewing at its own replica even when it has lost its majority.
 bool Vm::holder_silent() const {
-  return holder_ ? holder_->primary() != nullptr && holder_->lease_lost_for() > timing::kLease
+  return holder_ ? holder_->has_resumed() && holder_->lease_lost_for() > timing::kLease
                  : watchdog_.holder_silent();
 }
 
@@ -123,7 +123,7 @@ void Vm::on_record() {
   if (!holder_) return;
   // A claim for a stand-in leaves out the host that it stood in for, which may have yet to hand over to it.
   const bool moving_away =
-      known != nullptr && !known->goal.deleted && holder_->primary() != nullptr && holder_->has_lease();
+      known != nullptr && !known->goal.deleted && holder_->has_resumed() && holder_->has_lease();
   if (unwanted() && !moving_away) return depose("it was deleted, or has moved away");
   if (known == nullptr) return;
   if (known->forced > holder_->group().generation()) return depose("it was recovered by force");

@@ -141,6 +141,10 @@ class Vm {
   Generation released_;  // The last that this host held, or won and gave up.
   Generation given_up_;  // The last that its holder has told this host it has released.
   Generation seen_;      // The latest that the record has shown.
+  struct {
+    Generation generation;
+    std::string text;
+  } fault_;  // The last that a primary met here.
   Duration patience_ = timing::kTakeoverStep;
   Duration claim_took_{};  // The latest, in the lease store.
   Time abandoned_at_ = kLongAgo;

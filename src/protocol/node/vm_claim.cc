@@ -10,6 +10,7 @@ constexpr Duration kCreatePatience = 10s;
 constexpr Duration kHeirPatience = 400ms;
 constexpr Duration kMostPatience = 16s;
 constexpr Duration kFormerOutletWait = 1s;
+constexpr size_t kLongestFault = 300;
 
 OutletNames outlets_ever_used(const DeviceState& state) {
   OutletNames used = state.outlets;
@@ -82,7 +83,7 @@ void Vm::force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stu
     return done(fail(Errc::unavailable, "the replica on {} cannot take over just now", context_.self()));
   }
   // A holder that is stuck in its takeover has no guest, and no lease to lose.
-  const bool stuck = holder_ ? holder_->primary() == nullptr : holder_is_stuck;
+  const bool stuck = holder_ ? !holder_->has_resumed() : holder_is_stuck;
   if (!stuck && !holder_silent()) {
     return done(fail(Errc::conflict, "the primary of {} had a lease a moment ago", seen.name));
   }
@@ -217,7 +218,9 @@ void Vm::ask_in_turn(const VmRecord& record, OutletNames outlets) {
 
 void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
   if (seen.goal.deleted || !replica_.votes() || replica_.given_up_by(seen)) return;
-  const VmRecord wanted = seen.claimed_by(context_.self(), context_.life, replica_.meta().promised);
+  VmRecord wanted = seen.claimed_by(context_.self(), context_.life, replica_.meta().promised);
+  // A later holder has either met the fault for itself, or shown that the VM can run.
+  if (seen.generation == fault_.generation) wanted.goal.fault = fault_.text;
   swapping_ = true;
   context_.directory.swap(wanted, life_.guard([this, seen, wanted, released, why,
                                                began = context_.now()](const Result<VmRecord>& now) {
@@ -297,7 +300,7 @@ void Vm::tend_holder() {
   }
   // Its renewals would keep the members from taking over, although it can never finish a change of members.
   const bool outbid = record() != nullptr && record()->generation > group.generation();
-  if (outbid && holder_->primary() != nullptr && !holder_->has_lease()) {
+  if (outbid && holder_->has_resumed() && !holder_->has_lease()) {
     const VmRecord claimed = *record();
     depose("it has no lease, and a later generation has been claimed");
     // The claimant may have heard this host again and stood back, and would now wait out a long lease.
@@ -305,8 +308,8 @@ void Vm::tend_holder() {
   }
   // Two members cannot be replaced one at a time. But a primary that has run on has every commit, so it loses
   // nothing by going on alone. The swap fails if any later generation has been claimed.
-  if (holder_->primary() != nullptr && holder_silent() && is_sole_survivor(group, context_.self()) &&
-      !swapping_ && replica_.votes() && replica_.whole() && !replica_.writing() &&
+  if (holder_->has_resumed() && holder_silent() && is_sole_survivor(group, context_.self()) && !swapping_ &&
+      replica_.votes() && replica_.whole() && !replica_.writing() &&
       replica_.log().last() == group.log().last() && context_.leases.reachable() &&
       context_.leases.in_service())
     return force(VmRecord(group.record()), [](const Result<VmRecord>&) {});
@@ -330,7 +333,7 @@ void Vm::tend_holder() {
   // If only a question from suspects has fenced its stream, no later generation has run, and the next one
   // may.
   const OutletNames fenced =
-      holder_->primary() != nullptr ? holder_->primary()->streams().fenced() : OutletNames{};
+      holder_->primary() != nullptr ? holder_->primary()->fenced_outlets() : OutletNames{};
   if (!fenced.empty() && service_agrees_ == group.generation()) {
     holder_->on_claim_given_up();
   } else if (!fenced.empty() && context_.now() >= next_question_) {
@@ -342,6 +345,10 @@ void Vm::tend_holder() {
 void Vm::stop_holding() {
   if (!holder_) return;
   released_ = holder_->group().generation();
+  if (const std::optional<std::string>& fault = holder_->fault()) {
+    fault_ = {released_, fault->empty() ? "unknown" : fault->substr(0, kLongestFault)};
+    replica_.note(EventKind::halted, released_, fmt::format("{}: {}", kFaultInState, fault_.text));
+  }
   holder_.reset();
   replica_.release(released_);
   on_primary_(replica_.meta().name);

@@ -30,6 +30,7 @@ Goal take_goal(json& in) {
   if (in.contains("stand_in")) goal.stand_in = take_spare(take(in, "stand_in"));
   goal.labels = take_or(in, "labels", json::object()).get<Labels>();
   goal.prefer_site = take_or(in, "prefer_site", "");
+  goal.fault = take_or(in, "fault", "");
   goal.replaced_by = take_or(in, "replaced_by", "");
   for (const json& vm : take_or(in, "originals", {})) goal.originals.push_back({from_hex(vm)});
   if (in.contains("network")) {
@@ -72,6 +73,11 @@ void Goal::set_hosts(std::vector<HostId> wanted) {
     stand_in.reset();
   }
   hosts = std::move(wanted);
+}
+
+void Goal::set_running(bool wanted) {
+  run = wanted;
+  if (wanted) fault.clear();
 }
 
 void Goal::keep_stand_in() {
@@ -190,6 +196,7 @@ std::string encode_record(const VmRecord& record) {
   if (record.goal.stand_in) goal["stand_in"] = spare_json(*record.goal.stand_in);
   if (!record.goal.labels.empty()) goal["labels"] = record.goal.labels;
   if (!record.goal.prefer_site.empty()) goal["prefer_site"] = record.goal.prefer_site;
+  if (!record.goal.fault.empty()) goal["fault"] = record.goal.fault;
   if (!record.goal.replaced_by.empty()) goal["replaced_by"] = record.goal.replaced_by;
   for (const VmId vm : record.goal.originals) goal["originals"].push_back(to_hex(vm.value));
   if (record.goal.network != network::Rules{})

@@ -41,6 +41,9 @@ using Labels = std::map<std::string, std::string>;
 inline constexpr const char* kRolloutLabel = "keel.rollout";
 Result<> check_labels(const Labels& labels);
 
+// How the event and the reason of a VM begin that is halted for Goal::fault.
+inline constexpr std::string_view kFaultInState = "Keel met a fault in its state";
+
 // What operators and the controller want. The holder works towards it, so no operation depends on the
 // host that asked for it staying alive.
 struct Goal {
@@ -58,6 +61,9 @@ struct Goal {
   Labels labels;                  // Only for operators to choose VMs by.
   std::string prefer_site;        // Where the controller keeps the primary while it can. Empty for anywhere.
   std::string replaced_by;  // The copy that has taken its place for good, so that it takes no more requests.
+  // A primary met this fault in the VM's state, so no host runs it. Only a claim sets this, and a start
+  // clears it.
+  std::string fault;
   // The VMs whose place this copy has taken. Their own hosts may never have heard, so its replicas store
   // this.
   std::vector<VmId> originals;
@@ -65,7 +71,8 @@ struct Goal {
 
   // Spares suit only the hosts that they were chosen for, so this drops them if the hosts differ.
   void set_hosts(std::vector<HostId> wanted);
-  void keep_stand_in();  // It replaces the host that it stands in for.
+  void set_running(bool wanted);  // As an operator's start or stop does.
+  void keep_stand_in();           // It replaces the host that it stands in for.
   void add_originals(const std::vector<VmId>& more);
 
   bool operator==(const Goal&) const = default;

@@ -44,6 +44,7 @@ Result<Journal> Journal::replay(const Bytes& image, const std::vector<Checkpoint
 Result<> Journal::read(const Bytes& pages) {
   const size_t start = length_ - last_page_.size();
   Decoder decoder(pages.slice(last_page_.size(), pages.size() - last_page_.size()));
+  const Bulkhead bulkhead;
   while (const auto format = decoder.next<uint8_t>()) {
     auto event = decoder.next<DeviceEvent>();
     if (format != kFormat || decoder.next<uint8_t>() != kFormat) {
@@ -52,7 +53,9 @@ Result<> Journal::read(const Bytes& pages) {
     }
     length_ = start + pages.size() - decoder.left();
     if (std::holds_alternative<device::SnapshotEnd>(event)) snapshot_length_ = length_;
-    state_.apply(std::move(event));
+    // Backups read journals too, outside any primary.
+    if (!bulkhead.run([&] { state_.apply(std::move(event)); }))
+      return fail(Errc::invalid, "the state image is malformed: {}", *bulkhead.fault());
   }
   const size_t in_last_page = length_ % kPageSize;
   last_page_ = pages.view().substr(length_ - start - in_last_page, in_last_page);

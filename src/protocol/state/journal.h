@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "protocol/state/bulkhead.h"
 #include "protocol/state/state.h"
 #include "protocol/wire/checkpoint.h"
 

@@ -1,5 +1,7 @@
 #include "protocol/state/page_cache.h"
 
+#include "protocol/state/bulkhead.h"
+
 #include <algorithm>
 #include <cstring>
 
@@ -25,7 +27,7 @@ void PageCache::read_ahead(uint32_t page) {
 }
 
 void PageCache::defer() {
-  KEEL_ASSERT(attempts_ > 0);
+  KEEL_ASSERT_VM(attempts_ > 0);
   ++misses_;
   deferred_ = true;
 }
@@ -37,7 +39,7 @@ void PageCache::start(uint32_t page) {
 }
 
 void PageCache::write(uint32_t page, size_t offset, std::string_view bytes) {
-  KEEL_ASSERT(offset + bytes.size() <= kPageSize);
+  KEEL_ASSERT_VM(offset + bytes.size() <= kPageSize);
   Page& held = *pages_.at(page);
   held.used = ++uses_;
   bytes.copy(held.bytes.data() + offset, bytes.size());

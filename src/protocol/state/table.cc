@@ -137,7 +137,7 @@ uint32_t Table::take_chunk() const {
     }
   }
   const auto lowest = static_cast<uint32_t>(std::ranges::find(used, false) - used.begin());
-  KEEL_ASSERT(lowest < chunks_);
+  KEEL_ASSERT_VM(lowest < chunks_);
   return lowest;
 }
 
@@ -152,7 +152,7 @@ uint32_t Table::index_page(uint32_t bucket) const {
 
 void Table::add(std::string_view key, std::string_view head, std::string_view rest) {
   const size_t value_size = head.size() + rest.size();
-  KEEL_ASSERT(!key.empty() && key.size() <= kLongestKey && value_size <= kLongestValue);
+  KEEL_ASSERT_VM(!key.empty() && key.size() <= kLongestKey && value_size <= kLongestValue);
   if (marks_.buckets == 0) {
     layout_.seed = draw_();
     set_secret();

@@ -160,6 +160,8 @@ struct VmStatus {
   std::optional<bool> ever_paid;  // Any of its programs has made one.
   bool undeclared_payer = false;  // It has paid, and has no declaration by which it could be restarted.
   uint64_t open_connections = 0;  // Of TCP.
+  // It is halted only until its next start (Goal::fault), and nothing is known of its program or its output.
+  bool has_fault = false;
 };
 
 // How much a replica's log is worth in a takeover.
