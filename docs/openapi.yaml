@@ -913,6 +913,32 @@ paths:
             application/json:
               schema: {type: object, properties: {name: {type: string}, rollout_fence: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/room:
+    post:
+      operationId: checkRoom
+      summary: Whether these new and grown VMs would all fit. It changes nothing, and holds no room
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              items:
+                type: object
+                properties:
+                  vm: {type: string, description: One that is to grow to these sizes}
+                  count: {type: integer, minimum: 1, description: "Or so many new ones. 100,000 at most in all"}
+                  prefer_site: {type: string}
+                  memory_mib: {type: integer}
+                  disk_mib: {type: integer}
+                  key_room_mib: {type: integer}
+      responses:
+        "200":
+          description: The verdict. Hosts that are down count as if they were up
+          content:
+            application/json:
+              schema: {type: object, properties: {ok: {type: boolean}, reason: {type: [string, "null"]}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rollouts:
     get:
       operationId: listRollouts

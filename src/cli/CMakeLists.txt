@@ -19,6 +19,7 @@ keel_program(keel
     apply/mark.cc
     apply/plan.cc
     apply/prune.cc
+    apply/room.cc
     apply/record.cc
     apply/rollout.cc
     apply/errors.cc

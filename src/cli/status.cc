@@ -1,6 +1,7 @@
 // keel status
 #include <algorithm>
 
+#include "cli/apply/record.h"
 #include "cli/beyond_cut.h"
 #include "cli/cli.h"
 #include "cli/text.h"
@@ -64,6 +65,32 @@ Rows backups_rows(const Json& status) {
   return {{"backups", line}};
 }
 
+// Null if they cannot be read, as by a viewer or without the lease store.
+Json unfinished_rollouts(ApiClient& api, const Json& status) {
+  if (!status.at("lease_store").at("ok")) return nullptr;
+  const Result<std::vector<RolloutRecord>> all = read_rollouts(api);
+  if (!all) return nullptr;
+  Json unfinished = Json::array();
+  for (const RolloutRecord& record : *all) {
+    if (record.state == RolloutRecord::State::committed) continue;
+    unfinished.push_back(
+        {{"vms", record.vms}, {"going_back", record.state == RolloutRecord::State::aborting}});
+  }
+  return unfinished;
+}
+
+Rows rollout_rows(const Json& status) {
+  Rows rows;
+  for (const Json& rollout : status.at("rollouts")) {
+    rows.push_back({"rollout", fmt::format("UNFINISHED{}: {}", rollout.at("going_back") ? ", going back" : "",
+                                           some_of(rollout.at("vms")))});
+  }
+  if (!rows.empty())
+    rows.push_back(
+        {"", "If no `keel apply` is at work, apply the same file again, or run `keel apply --abort`"});
+  return rows;
+}
+
 std::string vms_line(const Json& vms, size_t unexplained) {
   std::string line = fmt::format("{} of {} running", word(vms.at("running")), word(vms.at("total")));
   for (const char* state : {"starting", "paused", "stopped", "exited", "halted", "unknown"}) {
@@ -115,6 +142,7 @@ std::string status_text(const Json& status) {
                {"versions", versions_line(status.at("versions"))}};
   std::ranges::copy(sites_rows(status), std::back_inserter(summary));
   std::ranges::copy(backups_rows(status), std::back_inserter(summary));
+  std::ranges::copy(rollout_rows(status), std::back_inserter(summary));
   if (const Json payers = status.value("undeclared_payers", Json::array()); !payers.empty()) {
     summary.push_back(
         {"undeclared", some_of(payers) +
@@ -156,6 +184,7 @@ void add_status_commands(Cli& cli) {
                   [&cli](ApiClient& api) {
                     return api.get("/v1/status").map([&](Json status) {
                       correct_status(cli, api, status);
+                      status["rollouts"] = unfinished_rollouts(api, status);
                       cli.print(status, status_text(status));
                       if (!status.at("unexplained").empty()) cli.set_exit(Exit::failed);
                       if (!status.at("lease_store").at("ok")) cli.set_exit(Exit::no_quorum);

@@ -10,6 +10,7 @@
 #include "cli/apply/jobs.h"
 #include "cli/apply/prune.h"
 #include "cli/apply/rollout.h"
+#include "cli/apply/room.h"
 #include "cli/apply/serving.h"
 #include "cli/apply/vm_json.h"
 #include "cli/selector.h"
@@ -261,6 +262,7 @@ Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options&
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
   if (Result<> safe = check_payers_can_be_ended(plan); !safe && !options.rollout.finish_within_s) return safe;
+  if (Result<> fits = check_room(crew, plan); !fits) return fits;
   if (Result<> free = check_hostnames(crew.api(), plan, options.accept_repeats); !free || options.only_plan)
     return free;
   return (options.rollout.kill ? Result<>() : check_jobs_have_ended(plan))
@@ -342,6 +344,9 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
 
 // Whatever the last call did, earlier ones may have changed something.
 Error midway(Error error) {
+  if (interrupted() && error.code == Errc::unknown)
+    error.message =
+        "interrupted. VMs that are being restarted or created will finish that, and no others begin";
   if (error.code == Errc::unavailable || error.is(reason::kOvertaken)) error.code = Errc::unknown;
   if (error.code != Errc::conflict && error.code != Errc::io && !error.is(reason::kOvertaken))
     error.message += "\nThe same command goes on from here";

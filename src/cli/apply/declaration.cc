@@ -1,5 +1,8 @@
 #include "cli/apply/declaration.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <ranges>
 #include <set>
 
 #include "cli/image/image.h"
@@ -22,6 +25,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMostInAGroup = 100'000;
+constexpr std::string_view kOwnName = "{name}";
 
 uint64_t read_size(const TomlTable& in, std::string_view key, uint64_t fallback, size_t least, size_t most) {
   const Result<uint64_t> mib =
@@ -110,7 +114,23 @@ std::optional<std::string> read_safe_to_end(const TomlTable& in) {
   return when;
 }
 
-WantedHostnames read_hostnames(const TomlTable& in, const Declaration& declared) {
+// Each VM's name takes the place of {name}.
+void spell_out_hostnames(const TomlTable& in, const WantedHostnames& patterns, Declaration& declared) {
+  for (const std::string& vm : declared.names) {
+    WantedHostnames own = patterns;
+    for (std::string& hostname : own.hostnames) {
+      if (in.has("count") && !boost::contains(hostname, kOwnName))
+        return in.reject("expose", "needs {name} in each hostname of a group, since one leads to one VM");
+      boost::replace_all(hostname, kOwnName, vm);
+    }
+    if (const Result<> valid = own.normalise(); !valid)
+      return in.reject("expose", "is wrong: " + valid.error().message);
+    declared.hostnames[vm] = std::move(own.hostnames);
+    declared.exposure = std::move(own.settings);
+  }
+}
+
+void read_hostnames(const TomlTable& in, Declaration& declared) {
   WantedHostnames wanted{in.is_text("expose") ? std::vector{in.get<std::string>("expose")}
                                               : in.get<std::vector<std::string>>("expose", {})};
   Json& settings = wanted.settings;
@@ -126,14 +146,11 @@ WantedHostnames read_hostnames(const TomlTable& in, const Declaration& declared)
   }
   if (wanted.hostnames.empty()) {
     if (!settings.empty()) in.reject(settings.begin().key(), "needs expose");
-  } else if (in.has("count")) {
-    in.reject("expose", "cannot go with count, since a hostname leads to one VM");
   } else if (declared.spec.http_port.value_or(0) == 0) {
     in.reject("expose", "needs http");
-  } else if (const Result<> valid = wanted.normalise(); !valid) {
-    in.reject("expose", "is wrong: " + valid.error().message);
+  } else {
+    spell_out_hostnames(in, wanted, declared);
   }
-  return wanted;
 }
 
 // In the form in which a host shows them, so that the plan can compare the two.
@@ -196,8 +213,8 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
     spec.has_root ? read_files(in, file, declared) : read_executable(in, declared);
   }
   declare_listener(spec);
-  declared.exposed = read_hostnames(in, declared);
-  if (!declared.exposed.hostnames.empty()) spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
+  read_hostnames(in, declared);
+  if (!declared.hostnames.empty()) spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
   if (spec.labels.contains(kRolloutLabel))
     in.reject("labels", fmt::format("must not have {}, which a rollout sets", kRolloutLabel));
   if (const Result<> valid = check_labels(spec.labels.get<Labels>()); !valid)
@@ -234,7 +251,7 @@ Result<std::vector<Declaration>> read_declarations(const fs::path& file) {
       for (const std::string& name : all.emplace_back(read_declaration(table, file)).names) {
         if (!names.insert(name).second) table.reject("name", fmt::format("declares {} a second time", name));
       }
-      for (const std::string& name : all.back().exposed.hostnames) {
+      for (const std::string& name : all.back().hostnames | std::views::values | std::views::join) {
         if (!hostnames.insert(name).second) table.reject("expose", fmt::format("has {} a second time", name));
       }
     }

@@ -17,7 +17,8 @@ struct Declaration {
   std::shared_ptr<const files::Tree> root;
   files::RootOptions root_options;
   std::optional<Duration> grace;
-  WantedHostnames exposed;
+  std::map<std::string, std::vector<std::string>> hostnames;  // By VM, for those that have any.
+  Json exposure = Json::object();                             // The settings of all of them.
 
   bool is_job() const;      // By declaration, or by default.
   bool runs_again() const;  // As a worker, or by its policy.

@@ -3,19 +3,27 @@
 #include "protocol/wire/reasons.h"
 
 namespace keel::cli {
+namespace {
+
+std::vector<std::string> hostnames_of(const Step& step) {
+  const bool has_some = !step.deletes() && step.declared->hostnames.contains(step.name);
+  return has_some ? step.declared->hostnames.at(step.name) : std::vector<std::string>();
+}
+
+}  // namespace
 
 Result<> plan_hostnames(ApiClient& api, Plan& plan) {
   return list_hostnames(api).map([&](const Json& all) {
     std::map<std::string, std::map<std::string, Json>> settings;  // By VM and hostname.
     for (const Json& each : all) settings[each.at("vm")][each.at("hostname")] = each.at("settings");
     std::set<std::string> wanted_by_any;
-    for (const Declaration& declared : *plan.declarations)
-      wanted_by_any.insert(declared.exposed.hostnames.begin(), declared.exposed.hostnames.end());
+    for (const Step& step : plan.steps) {
+      for (std::string& hostname : hostnames_of(step)) wanted_by_any.insert(std::move(hostname));
+    }
     for (Step& step : plan.steps) {
       std::map<std::string, Json>& own = settings[step.name];
-      const WantedHostnames wanted = step.deletes() ? WantedHostnames() : step.declared->exposed;
-      for (const std::string& hostname : wanted.hostnames) {
-        if (own[hostname] != wanted.settings) step.exposes.push_back(hostname);
+      for (const std::string& hostname : hostnames_of(step)) {
+        if (own[hostname] != step.declared->exposure) step.exposes.push_back(hostname);
         own.erase(hostname);
       }
       // A VM that is to be deleted serves until then, but for a hostname that another one takes.
@@ -39,8 +47,8 @@ Result<> check_hostnames(ApiClient& api, const Plan& plan, bool accept_repeats) 
             "idempotency key would have the request run again. To do it, add --accept-repeats",
             hostname, step.name);
       }
-      const Result<Json> checked = expose(api, step.name, {{hostname}, step.declared->exposed.settings},
-                                          accept_repeats, Exposing::only_check);
+      const Result<Json> checked =
+          expose(api, step.name, {{hostname}, step.declared->exposure}, accept_repeats, Exposing::only_check);
       if (!checked)
         return reword(checked.error(), "nothing was changed, because {}", checked.error().message);
     }
@@ -56,7 +64,7 @@ Result<> change_hostnames(ApiClient& api, const Plan& plan, bool accept_repeats)
   }
   for (const Step* step : plan.those([](const Step& each) { return !each.exposes.empty(); })) {
     const Result<Json> done = give_key_room(api, step->name).and_then([&](const Json&) {
-      return expose(api, step->name, {step->exposes, step->declared->exposed.settings}, accept_repeats,
+      return expose(api, step->name, {step->exposes, step->declared->exposure}, accept_repeats,
                     Exposing::for_real);
     });
     if (!done) return pass_on(done);

@@ -1,5 +1,6 @@
 #include "cli/apply/plan.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <random>
 #include <set>
 
@@ -276,8 +277,12 @@ std::vector<std::string> Step::changes() const {
   if (has_run) all.emplace_back("do not run the job again: its run has started before");
   if (replaces.empty() && mark())
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
-  for (const std::string& hostname : unexposes) all.push_back("stop exposing " + hostname);
-  for (const std::string& hostname : exposes) all.push_back("expose " + hostname);
+  // So that the VMs of a group share their lines.
+  const auto shown = [this](const std::string& hostname) {
+    return declared->names.size() > 1 ? boost::replace_all_copy(hostname, name, "{name}") : hostname;
+  };
+  for (const std::string& hostname : unexposes) all.push_back("stop exposing " + shown(hostname));
+  for (const std::string& hostname : exposes) all.push_back("expose " + shown(hostname));
   return all;
 }
 

@@ -105,10 +105,14 @@ bool RolloutRecord::concerns(const Names& names) const {
          std::ranges::any_of(others, [&](const std::string& vm) { return names.contains(vm); });
 }
 
+Result<std::vector<RolloutRecord>> read_rollouts(ApiClient& api) {
+  return read_valid(api).map([](Rollouts stored) { return std::move(stored.all); });
+}
+
 Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew) {
   std::vector<RolloutRecord> all;
   const auto read = [&](ApiClient& api, size_t) -> Result<> {
-    return read_valid(api).map([&](Rollouts stored) { all = std::move(stored.all); });
+    return read_rollouts(api).map([&](std::vector<RolloutRecord> found) { all = std::move(found); });
   };
   return crew.run("reading the rollouts", 1, read).map([&] { return std::move(all); });
 }

@@ -34,7 +34,8 @@ struct RolloutRecord {
   bool concerns(const Names& names) const;  // Likewise, with `others`.
 };
 
-Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew);
+Result<std::vector<RolloutRecord>> read_rollouts(ApiClient& api);
+Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew);  // With patience for the lease store.
 // Takes these VMs from the `others` of every record.
 Result<> take_from_others(Crew& crew, const Names& vms);
 tl::unexpected<Error> overtaken();

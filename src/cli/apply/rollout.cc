@@ -1,6 +1,7 @@
 #include "cli/apply/rollout.h"
 
 #include <mutex>
+#include <span>
 
 #include "cli/apply/idle.h"
 #include "cli/apply/vm_json.h"
@@ -72,13 +73,9 @@ class Rollout {
     std::ranges::stable_sort(steps, {},
                              [](const Step* step) { return std::pair(step->declared, rank_as_trial(step)); });
     const size_t batch = options_.batch > 0 ? options_.batch : (steps.size() + kBatches - 1) / kBatches;
-    std::set<const Declaration*> tried;
     for (auto next = steps.begin(); next != steps.end();) {
-      // Each declaration's first VM goes alone.
-      const bool first = tried.insert((*next)->declared).second;
-      std::vector<const Step*> those{*next++};
-      while (!first && those.size() < batch && next != steps.end() && tried.contains((*next)->declared))
-        those.push_back(*next++);
+      const std::vector<const Step*> those = next_batch({next, steps.end()}, batch);
+      next += std::ssize(those);
       Result<> done = for_each("marking", those, &Rollout::mark)
                           .and_then([&] { return for_each("restarting", those, &Rollout::replace); })
                           .and_then([&] { return watch(); });
@@ -86,6 +83,24 @@ class Rollout {
       fmt::print(stderr, "{} of {} VMs have their new program\n", next - steps.begin(), steps.size());
     }
     return {};
+  }
+
+  // A program's first VM goes alone. A table can have a mistake of its own, so its first goes before its
+  // others.
+  std::vector<const Step*> next_batch(std::span<const Step* const> left, size_t most) {
+    std::vector<const Step*> batch;
+    for (const Step* step : left.first(std::min(most, left.size()))) {
+      const Declaration& table = *step->declared;
+      const std::pair program{table.digest, table.spec.program_name};
+      const bool is_new_program = !tried_programs_.contains(program);
+      if (is_new_program && !batch.empty()) break;
+      batch.push_back(step);
+      tried_programs_.insert(program);
+      const bool is_new_table = tried_tables_.insert(&table).second;
+      const bool has_more = batch.size() < left.size() && left[batch.size()]->declared == &table;
+      if (is_new_program || (is_new_table && has_more)) break;
+    }
+    return batch;
   }
 
   // A mark that it has is written again, since it may be only a label of 0.4.0.
@@ -224,6 +239,8 @@ class Rollout {
   Claim& claim_;
   const Plan& plan_;
   const RolloutOptions& options_;
+  std::set<std::pair<std::string, std::string>> tried_programs_;  // By digest and name.
+  std::set<const Declaration*> tried_tables_;
   bool resumes_ = false;  // An earlier command has begun it.
   std::mutex mutex_;      // For the rest, while the crew changes them.
   Watch& watch_;

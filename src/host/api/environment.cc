@@ -214,7 +214,11 @@ Result<Environment> read_environment(const Exchange& exchange, const Environment
                   exchange.parameter("restart"), exchange.parameter("secrets").value_or("{}"),
                   exchange.parameter("health"), *declarations});
       })
-      .map(std::bind_front(note_http_outlets, http_outlets));
+      .map([&](const Environment& changed) {
+        Variables variables = by_name(note_http_outlets(http_outlets, changed));
+        variables[kVmVariable] = exchange.names().vm;
+        return as_list(variables);
+      });
 }
 
 Result<> check_outlets(const Environment& environment, const HostConfig& config,

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "client/client.h"
 #include "host/api/chosen_places.h"
+#include "host/api/environment.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
 #include "host/api/network_change.h"
@@ -56,7 +57,10 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
       memory, disk,
       exchange.parameter("argv") ? argv_parameter(**arguments) : exchange.parameter("args").value_or("[]"),
       exchange.parameter("request").value_or(""), *generation};
-  for (const std::string& variable : loaded->program.environment) asked.push_back(variable);
+  // Stored fingerprints were made without the VM's name among the variables.
+  Environment variables = loaded->program.environment;
+  remove_variable(variables, kVmVariable);
+  for (const std::string& variable : variables) asked.push_back(variable);
   if (source == Source::root) asked.push_back(url_escape(loaded->program.name));
   if (*concurrency != 0) asked.push_back(*concurrency);
   if (key_room != 0) asked.push_back({"key_room", key_room});

@@ -44,7 +44,9 @@ Result<PathNames> read_names(const std::vector<std::string>& segments, const std
   return names;
 }
 
-bool only_reads(const ApiRoute& route) { return route.method == "GET" || route.pattern.ends_with("/files"); }
+bool only_reads(const ApiRoute& route) {
+  return route.method == "GET" || route.pattern.ends_with("/files") || route.pattern == kRoomPattern;
+}
 
 // Only a read can be refused once its answer is known, and only reads have large answers.
 HttpRespond within_share(const HttpRequest& request, HttpRespond respond) {

@@ -29,6 +29,9 @@ struct ApiRoute {
 // The pattern under which the gate gets an operator's change that no route takes.
 inline constexpr const char* kRefusedPattern = "refused";
 
+// It changes nothing, and is a POST only because its question can be long.
+inline constexpr const char* kRoomPattern = "/v1/room";
+
 // Routes are added before the server starts. After that it is thread-safe.
 class Router {
  public:

@@ -109,7 +109,8 @@ bool is_action(const ApiRoute& route, const HttpRequest& request) {
   if (route.access == Access::clients)
     return request.caller.role == Role::operator_ && route.method != "GET" &&
            request.headers.contains(kAuditHeader);
-  if (route.access != Access::operators || is_forwarded(request)) return false;
+  if (route.access != Access::operators || is_forwarded(request) || route.pattern == kRoomPattern)
+    return false;
   return route.method != "GET" || name_of(route) != nullptr;
 }
 
