@@ -71,6 +71,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A VM on {{ $labels.instance }} has calls whose outcome only an operator can find out. See `keel status` and `keel vm calls`."
+      - alert: KeelCallStuck
+        expr: keel_oldest_call_seconds > 15
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} has a payment that stays open. See `keel status` and `keel vm calls`."
       - alert: KeelVmExited
         expr: keel_vms{state="exited"} > 0
         for: 1m

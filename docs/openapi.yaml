@@ -164,7 +164,57 @@ paths:
                         number: {type: integer}
                         owner: {type: [string, "null"]}
                         state: {enum: [queued, taken]}
+                        key: {type: [string, "null"], description: Its idempotency key}
+                        request: {type: [string, "null"], description: "Its method and path, if they are short and this primary admitted it"}
                         age_ms: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/trace:
+    parameters: [{$ref: "#/components/parameters/vm"}]
+    get:
+      operationId: traceKey
+      summary: The requests and calls that a VM has under an idempotency key
+      parameters: [{name: key, in: query, required: true, schema: {type: string, minLength: 1, maxLength: 1024}}]
+      responses:
+        "200":
+          description: Empty lists do not show that nothing has run
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  vm: {type: string}
+                  primary: {type: string}
+                  gap: {type: [string, "null"], description: Why the VM may not know of all that has run under its name}
+                  requests:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        hostname: {type: string}
+                        state: {enum: [queued, taken, replied, abandoned]}
+                        request: {type: [string, "null"]}
+                        status: {type: [integer, "null"]}
+                  calls:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: [string, "null"]}
+                        outlet: {type: string}
+                        state: {enum: [open, in_doubt, ran, refused, not_sent, unknown]}
+                        request: {type: [string, "null"]}
+                        status: {type: [integer, "null"]}
+                        why: {type: [string, "null"]}
+                        earlier_attempts: {type: integer}
+                        attempts:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              time_ns: {type: integer}
+                              result: {enum: [answered, not_sent, unknown]}
+                              status: {type: [integer, "null"]}
+                              why: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/abandon:
     parameters: [{$ref: "#/components/parameters/vm"}]
@@ -1503,6 +1553,7 @@ components:
         in_doubt: {type: boolean, description: "Its program was not run again, and needs a kind"}
         open_calls: {type: integer}
         calls_in_doubt: {type: integer}
+        oldest_call_ms: {type: [integer, "null"], description: How long this primary has had a payment open}
         pending_outputs:
           type: [array, "null"]
           description: What it has yet to send or learn, by outlet. Null if it has no primary
@@ -1736,6 +1787,12 @@ components:
           description: "`total`, `protected`, and the number in each state"
           additionalProperties: {type: integer}
         unexplained: {type: array, items: {$ref: "#/components/schemas/ReplicaSet"}}
+        calls:
+          type: object
+          properties:
+            in_doubt: {type: integer}
+            oldest_vm: {type: [string, "null"], description: The VM with the oldest open payment}
+            oldest_ms: {type: [integer, "null"]}
         undeclared_payers: {type: array, items: {type: string}, description: The names of such VMs}
         problems:
           type: array

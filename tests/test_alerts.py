@@ -181,6 +181,15 @@ def a_service_without_keys_breaks_a_connection(c):
         relay.call(relay.place(BREAK))
 
 
+@fault("KeelCallStuck")
+def a_bank_keeps_failing_one_payment(c):
+    output(GO, "build", "-o", c.directory / "relay", SOURCES / "relay.go")
+    with Receiver(c, c.directory) as receiver:
+        relay = Relay(c, c.directory / "relay", receiver=receiver.add_outlets())
+        relay.call_and_leave(relay.place(*[BREAK] * 99, outlet="keyed"), keep=True)
+    c.wait_for_vm(relay.name, lambda vm: vm["oldest_call_ms"] > 10_000)
+
+
 @fault("KeelKeysFull")
 def keys_fill_their_room(c):
     output(GO, "build", "-o", c.directory / "exposed", SOURCES / "exposed.go")

@@ -155,6 +155,7 @@ OWN_CALLS = {
     "replaceRollouts": ("/v1/rollouts?as_of=0", b'{"last_revision": 0, "rollouts": []}'),
     "setPrefix": ("/v1/network?prefix=10.40.0.0/20", b""),
     "checkRoom": ("/v1/room", b'[{"count": 2, "memory_mib": 16}]'),
+    "traceKey": ("/v1/vms/teller/trace?key=a", b""),
     "markVm": ("/v1/vms/teller/rollout?revision=1", b""),
     "exposeVm": ("/v1/vms/teller/expose?hostname=teller.example", b"{}"),
     "unexposeVm": ("/v1/vms/teller/unexpose?hostname=teller.example", b""),

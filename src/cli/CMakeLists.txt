@@ -66,6 +66,7 @@ keel_program(keel
     status.cc
     top.cc
     trace.cc
+    trace_key.cc
     vm_accept.cc
     vm_cp.cc
     vm_export.cc

@@ -25,6 +25,8 @@ const std::set<std::string> kForMany{"show",  "logs", "clients", "assign", "stop
                                      "start", "move", "label",   "grow",   "set"};
 // These too, but they destroy what their VMs hold, and so need --yes.
 const std::set<std::string> kDestructive{"restart", "delete", "forget"};
+// These list for many. Their options are about ids, which are one VM's.
+const std::set<std::string> kLists{"calls", "swaps", "requests"};
 // These name a VM that has no record.
 const std::set<std::string> kByNameOnly{"create", "import", "discard"};
 
@@ -142,6 +144,7 @@ Result<std::vector<std::string>> matching(const Cli& cli, const std::string& sel
 }
 
 CLI::Option* vm_option(CLI::App& command) {
+  if (command.get_name() == "trace" && command.count("--key") > 0) return nullptr;  // It asks many by itself.
   return kByNameOnly.contains(command.get_name()) ? nullptr : command.get_option_no_throw("VM");
 }
 
@@ -155,6 +158,10 @@ bool is_for_many(const CLI::App& command) {
       follow != nullptr && !follow->empty())
     return false;
   if (is_among({"accept"}, command)) return command.count("--listed") > 0;
+  if (is_among(kLists, command))
+    return command
+        .get_options([](const CLI::Option* option) { return option->nonpositional() && !option->empty(); })
+        .empty();
   return is_among(kForMany, command) || is_among(kDestructive, command) ||
          command.get_parent()->get_name() == "backup";
 }

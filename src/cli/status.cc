@@ -65,6 +65,19 @@ Rows backups_rows(const Json& status) {
   return {{"backups", line}};
 }
 
+// Nothing while no call is open or in doubt.
+Rows calls_rows(const Json& status) {
+  const Json calls = status.value("calls", Json());
+  if (calls.is_null() || (calls.at("oldest_vm").is_null() && calls.at("in_doubt") == 0)) return {};
+  std::vector<std::string> parts;
+  if (!calls.at("oldest_vm").is_null()) {
+    parts.push_back(fmt::format("the oldest has been open for {:.1f} s, in {}",
+                                calls.at("oldest_ms").get<double>() / 1000, word(calls.at("oldest_vm"))));
+  }
+  if (calls.at("in_doubt") != 0) parts.push_back(word(calls.at("in_doubt")) + " IN DOUBT");
+  return {{"calls", fmt::to_string(fmt::join(parts, "; "))}};
+}
+
 // Null if they cannot be read, as by a viewer or without the lease store.
 Json unfinished_rollouts(ApiClient& api, const Json& status) {
   if (!status.at("lease_store").at("ok")) return nullptr;
@@ -142,6 +155,7 @@ std::string status_text(const Json& status) {
                {"versions", versions_line(status.at("versions"))}};
   std::ranges::copy(sites_rows(status), std::back_inserter(summary));
   std::ranges::copy(backups_rows(status), std::back_inserter(summary));
+  std::ranges::copy(calls_rows(status), std::back_inserter(summary));
   std::ranges::copy(rollout_rows(status), std::back_inserter(summary));
   if (const Json payers = status.value("undeclared_payers", Json::array()); !payers.empty()) {
     summary.push_back(

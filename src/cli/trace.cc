@@ -1,6 +1,7 @@
 // keel trace
 #include "cli/cli.h"
 #include "cli/text.h"
+#include "cli/trace_key.h"
 
 namespace keel::cli {
 namespace {
@@ -8,8 +9,9 @@ namespace {
 struct Options {
   std::string vm;
   std::string client;
-  uint64_t number = 0;
+  std::optional<uint64_t> number;
   std::string owner;
+  std::optional<std::string> key;
 };
 
 std::string meaning_of(const Json& trace) {
@@ -84,11 +86,14 @@ std::string timeline(const Json& trace) {
 }
 
 Result<> trace(const Cli& cli, ApiClient& api, const Options& options) {
+  if (options.key) return trace_key(cli, api, *options.key, options.vm);
+  if (!options.number) return fail(Errc::invalid, "give a VM, a client and a number, or --key");
   const std::string owner = options.owner.empty() ? "" : "?owner=" + url_escape(options.owner);
-  return api.get(inbox_target(options.vm, options.client, options.number) + "/trace" + owner)
+  return api.get(inbox_target(options.vm, options.client, *options.number) + "/trace" + owner)
       .map([&](const Json& found) {
         std::vector<std::vector<std::string>> rows{
-            {"instruction", fmt::format("{} of client {} to {}", options.number, options.client, options.vm)},
+            {"instruction",
+             fmt::format("{} of client {} to {}", *options.number, options.client, options.vm)},
             {"owner", word(found.at("owner"))},
             {"state", fmt::format("{}: {}", word(found.at("state")), meaning_of(found))}};
         if (!found.at("reply").is_null())
@@ -107,18 +112,19 @@ Result<> trace(const Cli& cli, ApiClient& api, const Options& options) {
 void add_trace_command(Cli& cli) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
-      *cli.api_command(cli.root(), "trace", "Say what became of one instruction, without running it",
+      *cli.api_command(cli.root(), "trace", "Say what became of one instruction or key, without running it",
                        [&cli, options](ApiClient& api) { return trace(cli, api, *options); });
-  command.add_option("VM", options->vm)->required();
-  command
-      .add_option("CLIENT", options->client,
-                  "The name under which it was sent, which is not its Idempotency-Key")
-      ->required();
-  command.add_option("NUMBER", options->number)->required();
+  CLI::Option* key =
+      command.add_option("--key", options->key,
+                         "Find the requests and calls with this idempotency key, in all VMs or those given");
+  command.add_option("VM", options->vm);
+  command.add_option("CLIENT", options->client, "The name under which it was sent")->excludes(key);
+  command.add_option("NUMBER", options->number);
   command
       .add_option("--owner", options->owner,
                   "For the client keel: whose it was, such as client:branch-7 (default: yours)")
-      ->type_name("HOLDER");
+      ->type_name("HOLDER")
+      ->excludes(key);
 }
 
 }  // namespace keel::cli

@@ -241,12 +241,15 @@ Result<> list_clients(const Cli& cli, ApiClient& api, const std::string& vm) {
 
 Result<> list_requests(const Cli& cli, ApiClient& api, const std::string& vm) {
   return api.get(vm_target(vm) + "/requests").map([&](const Json& listed) {
-    std::vector<std::vector<std::string>> rows{{"CLIENT", "NUMBER", "OWNER", "STATE", "AGE"}};
+    std::vector<std::vector<std::string>> rows{
+        {"CLIENT", "NUMBER", "OWNER", "STATE", "AGE", "KEY", "REQUEST"}};
     for (const Json& request : listed.at("requests")) {
       auto& row = rows.emplace_back();
       for (const char* field : {"client", "number", "owner", "state"})
         row.push_back(printable(word(request.at(field))));
       row.push_back(fmt::format("{:.1f} s", request.at("age_ms").get<double>() / 1000));
+      for (const char* field : {"key", "request"})
+        row.push_back(printable(word(request.value(field, Json()))));
     }
     cli.print({{"vm", vm}, {"requests", listed.at("requests")}}, table(rows));
   });

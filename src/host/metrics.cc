@@ -109,6 +109,11 @@ void add_condition(Registry& out, const Readings& readings) {
   put(doubts, {},
       std::transform_reduce(report.vms.begin(), report.vms.end(), uint64_t{0}, std::plus(),
                             std::mem_fn(&VmStatus::calls_in_doubt)));
+  Duration oldest{};
+  for (const VmStatus& vm : report.vms) oldest = std::max(oldest, vm.oldest_call.value_or(Duration{}));
+  put(gauges(out, "keel_oldest_call_seconds",
+             "The age of the oldest payment that is open at an outlet for calls."),
+      {}, to_ms(oldest) / 1000);
   put(gauges(out, "keel_vms_held_for_calls",
              "VMs that wait for `keel vm accept --calls` after a forced recovery."),
       {}, std::ranges::count(report.vms, true, &VmStatus::held_for_calls));

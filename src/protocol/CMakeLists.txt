@@ -1,5 +1,6 @@
 keel_library(keel_protocol
   SOURCES
+    calls/attempt_log.cc
     calls/call_book.cc
     calls/call_clock.cc
     calls/call_cycles.cc
@@ -16,6 +17,7 @@ keel_library(keel_protocol
     calls/calls_reports.cc
     calls/calls_sending.cc
     calls/calls_to_vms.cc
+    calls/calls_tracing.cc
     calls/service_reply.cc
     calls/vm_calls.cc
     calls/wait_graph.cc
@@ -155,6 +157,7 @@ add_subdirectory(network)
 
 keel_test(protocol_test
   SOURCES
+    calls/attempt_log_test.cc
     calls/call_book_test.cc
     calls/call_kind_test.cc
     calls/call_print_test.cc

@@ -156,6 +156,9 @@ class Node {
   void owed_swaps(const std::string& name, const Acknowledgement& seen, Callback<DebtReport> done);
   void list_connections(const std::string& name, const Callback<network::ConnectionList>& done);
   void list_calls(const std::string& name, Callback<CallList> done);  // Those that are open or in doubt.
+  // The gateway keeps a request's key under its hostname.
+  void trace_key(const std::string& name, const std::string& key, const std::vector<std::string>& hostnames,
+                 Callback<KeyTrace> done);
   void resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done);
   void give_up_call(const std::string& name, CallId id, Callback<GivenUp> done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.

@@ -202,10 +202,13 @@ void forget_client(const Services& services, const Exchange& original) {
 Json requests_json(const std::vector<OpenRequest>& list) {
   Json requests = Json::array();
   for (const OpenRequest& request : list) {
+    const size_t space = request.key.find(' ');  // It follows the hostname.
     requests.push_back({{"client", request.client},
                         {"number", request.number},
                         {"owner", request.owner.empty() ? Json() : Json(request.owner)},
                         {"state", request.taken ? "taken" : "queued"},
+                        {"key", request.key.empty() ? Json() : Json(request.key.substr(space + 1))},
+                        {"request", request.request.empty() ? Json() : Json(request.request)},
                         {"age_ms", request.age / 1ms}});
   }
   return {{"requests", std::move(requests)}};

@@ -23,6 +23,7 @@ void fence_rollouts(Router& router, const Services& services);
 void add_rollout_routes(Router& router, const Services& services);
 void add_console_routes(Router& router, const Services& services);
 void add_file_routes(Router& router, const Services& services);
+void add_key_routes(Router& router, const Services& services);
 void add_room_routes(Router& router, const Services& services);
 void add_size_routes(Router& router, const Services& services);
 void add_trace_routes(Router& router, const Services& services);
@@ -49,6 +50,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_rollout_routes(router, services);
   add_console_routes(router, services);
   add_file_routes(router, services);
+  add_key_routes(router, services);
   add_room_routes(router, services);
   add_size_routes(router, services);
   add_trace_routes(router, services);

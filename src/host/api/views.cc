@@ -70,6 +70,7 @@ Json guest_json(const VmStatus& status) {
           {"held", status.held},
           {"open_calls", status.open_calls},
           {"calls_in_doubt", status.calls_in_doubt},
+          {"oldest_call_ms", status.oldest_call ? Json(*status.oldest_call / 1ms) : Json()},
           {"pending_outputs", pending_json(status)},
           {"held_for_calls", status.held_for_calls},
           {"drill", status.drill},
@@ -248,6 +249,20 @@ Json undeclared_payers_json(const std::vector<VmView>& views) {
     if (view.status != nullptr && view.status->undeclared_payer) names.push_back(view.name);
   }
   return names;
+}
+
+Json calls_json(const std::vector<VmView>& views) {
+  const VmView* oldest = nullptr;
+  uint64_t in_doubt = 0;
+  for (const VmView& view : views) {
+    if (view.status == nullptr || view.status->drill) continue;
+    in_doubt += view.status->calls_in_doubt;
+    if (view.status->oldest_call > (oldest != nullptr ? oldest->status->oldest_call : std::nullopt))
+      oldest = &view;
+  }
+  if (oldest == nullptr) return {{"in_doubt", in_doubt}, {"oldest_vm", nullptr}, {"oldest_ms", nullptr}};
+  return {
+      {"in_doubt", in_doubt}, {"oldest_vm", oldest->name}, {"oldest_ms", *oldest->status->oldest_call / 1ms}};
 }
 
 Json lease_store_json(const Overview& overview) {
@@ -432,6 +447,7 @@ Json status_json(const Overview& overview) {
           {"backups", backups_json(views)},
           {"versions", versions_json(overview)},
           {"vms", std::move(vms)},
+          {"calls", calls_json(views)},
           {"unexplained", unexplained_json(overview)},
           {"undeclared_payers", undeclared_payers_json(views)},
           {"problems", problems_json(views)}};

@@ -3,6 +3,7 @@ const PERIOD_MS = 2000;
 const HOSTS_A_ROUND = 24;  // Metrics are read from a few hosts at a time, in turn.
 const MAX_ROWS = 200;
 const BUSIEST_ROWS = 15;
+const STUCK_MS = 15000;  // As the alert has it.
 const TONES = ['bad', 'warn', 'good', 'idle'];  // Worst first.
 
 const samples = new Map();  // By host: its last two readings of metrics.
@@ -55,12 +56,13 @@ const failovers = host => samples.get(host.name)?.now.values.get('keel_failovers
 
 function toneOf(vm) {
   if (['paused', 'halted', 'unknown'].includes(vm.state)) return 'bad';
+  if (!vm.drill && (vm.oldest_call_ms > STUCK_MS || vm.calls_in_doubt)) return 'bad';
   if (!vm.protected || vm.state === 'starting') return 'warn';
   return vm.state === 'running' ? 'good' : 'idle';
 }
 
 function showSummary() {
-  const {lease_store: store, hosts, vms, controller} = overview.status;
+  const {lease_store: store, hosts, vms, calls, controller} = overview.status;
   const answering = store.members.filter(member => member.answers).length;
   const unread = overview.hosts.filter(host => host.up && !samples.has(host.name)).length;
   const tile = (label, tone, value, note) => element(
@@ -75,6 +77,9 @@ function showSummary() {
            `${vms.paused} paused, ${vms.halted} halted${vms.unknown ? `, ${vms.unknown} unknown` : ''}`),
       tile('VMs protected', vms.protected < vms.total ? 'warn' : 'good', `${vms.protected} of ${vms.total}`,
            'three current replicas'),
+      tile('Oldest open call', calls.oldest_ms > STUCK_MS || calls.in_doubt ? 'bad' : 'good',
+           calls.oldest_vm ? `${(calls.oldest_ms / 1000).toFixed(1)} s` : 'none',
+           `${calls.oldest_vm ? `in ${calls.oldest_vm}; ` : ''}${calls.in_doubt} in doubt`),
       tile('Reply p99', 'idle', ...recent('keel_inbox_seconds')),
       tile('Commit p99', 'idle', ...recent('keel_commit_seconds')),
       tile('Failovers', 'idle', overview.hosts.reduce((sum, host) => sum + failovers(host), 0),

@@ -1,6 +1,8 @@
 // A VM's calls, as an operator sees them.
 #pragma once
 
+#include <boost/describe/enum.hpp>
+#include <optional>
 #include <vector>
 
 #include "protocol/ports/call_outlet.h"
@@ -21,6 +23,44 @@ struct ListedCall {
 struct CallList {
   std::vector<ListedCall> calls;
   bool held = false;  // See call_hold.
+};
+
+struct TracedAttempt {
+  Time ended;
+  Delivery delivery = Delivery::unknown;
+  uint32_t status = 0;
+  std::string why;
+};
+
+struct TracedCall {
+  enum class State : uint8_t { unknown, open, in_doubt, ran, refused, not_sent };
+  BOOST_DESCRIBE_NESTED_ENUM(State, unknown, open, in_doubt, ran, refused, not_sent)
+
+  std::optional<CallId> id;  // Only its key is left of an old call.
+  std::string outlet;
+  State state = State::unknown;
+  std::string request;  // The method and the path, while they are kept.
+  uint32_t status = 0;
+  std::string why;
+  std::vector<TracedAttempt> attempts;  // The latest of those that this holder made.
+  uint64_t earlier_attempts = 0;
+};
+
+struct TracedRequest {
+  enum class State : uint8_t { queued, taken, replied, abandoned };
+  BOOST_DESCRIBE_NESTED_ENUM(State, queued, taken, replied, abandoned)
+
+  std::string hostname;
+  State state = State::queued;
+  std::string request;  // As in OpenRequest.
+  uint32_t status = 0;
+};
+
+// All that a VM has under one idempotency key.
+struct KeyTrace {
+  std::vector<TracedRequest> requests;
+  std::vector<TracedCall> calls;
+  std::string gap;  // Why it may not know of all that has run under its name, if it may not.
 };
 
 // What became of an open call that an operator has given up.

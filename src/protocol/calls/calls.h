@@ -16,6 +16,7 @@
 // The times here decide only when to try again, and when to say that an outcome is unknown.
 #pragma once
 
+#include "protocol/calls/attempt_log.h"
 #include "protocol/calls/call_book.h"
 #include "protocol/calls/call_clock.h"
 #include "protocol/calls/call_kind.h"
@@ -112,6 +113,9 @@ class Calls final : public Device {
   Result<> resolve(CallId id, Resolution resolution);
   // No more attempts begin. It answers once the running one has ended, and the call's end is committed.
   void give_up(CallId id, Callback<GivenUp> done);
+
+  // calls_tracing.cc
+  std::vector<TracedCall> trace(const std::string& key);  // It may miss, as in Table.
 
  private:
   // What only this holder knows of an open call.
@@ -282,6 +286,10 @@ class Calls final : public Device {
   void end_given_up(const Call& call);
   void note_given_up(const Call& call, Open& closed);
 
+  // calls_tracing.cc
+  void describe_in_trace(const Call& call, TracedCall& traced) const;
+  std::optional<Duration> age_of_oldest() const;  // Of the payments that have no outcome yet.
+
   Context& context_;
   const VmRecord& record_;
   Journal& journal_;
@@ -311,6 +319,7 @@ class Calls final : public Device {
   std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
   std::map<Generation, std::pair<CallSender, size_t>> unheard_;  // With the callers that wait for each.
   CallLanes lanes_;
+  AttemptLog attempts_;
   std::map<uint64_t, std::pair<CallId, Attempt>> withheld_;
   std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;
   std::set<std::string> unreached_;  // Outlets at which the latest attempt found no connection.

@@ -23,6 +23,7 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
   const Call& call = *book_.find(id);
   Open& open = open_.at(id);
   due_.erase({open.due, id});
+  attempts_.add(call, attempt, context_.now());
   open.last = std::move(attempt);
   const Attempt& last = open.last;
   if (last.status != 0 && !is_success(open.last_status)) open.last_status = last.status;

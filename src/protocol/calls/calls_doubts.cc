@@ -163,6 +163,7 @@ std::string Calls::trouble() const {
 void Calls::describe(VmStatus& status) const {
   status.open_calls = open_.size();
   status.calls_in_doubt = book_.in_doubt();
+  status.oldest_call = age_of_oldest();
   status.held_for_calls = holds_program() && !journal_.state().origin;  // A copy is held as such.
 }
 

@@ -90,6 +90,7 @@ void Calls::hasten(CallId id) {
 void Calls::close(CallId id) {
   auto closed = open_.extract(id);
   if (!closed) return;
+  attempts_.close(id);
   due_.erase({closed.mapped().due, id});
   withheld_.erase(inbox_number(closed.mapped().sent_as.value_or(id)));
   if (closed.mapped().flight) closed.mapped().flight->on_end = nullptr;

@@ -356,7 +356,15 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   queued_bytes_ += submission.body.size();
   queued_[++last_ticket_] = key;
   if (submission.idempotency) tables_->keys().admit(last_ticket_, std::move(*submission.idempotency));
-  wait(open_[key] = {digest, owner, false, {}, last_ticket_, submission.body.size(), now_},
+  wait(open_[key] = {digest,
+                     owner,
+                     false,
+                     {},
+                     last_ticket_,
+                     submission.body.size(),
+                     now_,
+                     kLongAgo,
+                     http_guest::method_and_path(submission.body)},
        {digest, std::move(done)});
   return GuestRequest{last_ticket_, std::move(submission.client), submission.number,
                       std::move(submission.body), owner};
@@ -673,8 +681,10 @@ size_t Inbox::abandon(const std::vector<uint64_t>& tickets) {
 std::vector<OpenRequest> Inbox::list_open() const {
   std::vector<OpenRequest> list;
   list.reserve(open_.size());
-  for (const auto& [key, request] : open_)
-    list.push_back({name_in(key.client), key.number, request.owner, request.taken, now_ - request.since});
+  for (const auto& [key, request] : open_) {
+    list.push_back({name_in(key.client), key.number, request.owner, request.taken, now_ - request.since,
+                    request.request, tables_->keys().key_of(request.ticket)});
+  }
   std::ranges::stable_sort(list, std::greater(), &OpenRequest::age);
   return list;
 }

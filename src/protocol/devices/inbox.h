@@ -140,6 +140,7 @@ class Inbox {
     size_t size = 0;  // Of its body. See inbox_notes::body_size for one that an earlier holder admitted.
     Time since;
     Time taken_at = kLongAgo;
+    std::string request;  // As in OpenRequest.
   };
 
   struct Load {

@@ -84,6 +84,11 @@ std::optional<uint64_t> KeyTable::ticket_of(const std::string& key) const {
   return ticket == tickets_.end() ? std::nullopt : std::optional(ticket->second);
 }
 
+std::string KeyTable::key_of(uint64_t ticket) const {
+  const auto open = open_.find(ticket);
+  return open == open_.end() ? "" : open->second.key;
+}
+
 std::optional<KeyTable::Kept> KeyTable::find(const Idempotency& request) {
   const std::optional<Table::Entry> entry = table_.find(request.key);
   if (!entry || entry->value_size < sizeof(Head)) return std::nullopt;

@@ -37,6 +37,7 @@ class KeyTable {
 
   const Idempotency* find_open(const std::string& key) const;
   std::optional<uint64_t> ticket_of(const std::string& key) const;  // While it is open.
+  std::string key_of(uint64_t ticket) const;  // Likewise. Empty if the request has none.
   // These two may miss.
   std::optional<Kept> find(const Idempotency& request);
   void drop_expired();

@@ -55,6 +55,7 @@ class Primary {
   // Gives what is still owed once `seen` is acknowledged.
   void owed_swaps(Acknowledgement seen, Callback<DebtReport> done);
   void list_calls(Callback<CallList> done);
+  void trace_key(const std::string& key, const std::vector<std::string>& hostnames, Callback<KeyTrace> done);
   void resolve_call(CallId id, Resolution resolution, Callback<> done);
   void give_up_call(CallId id, Callback<GivenUp> done);
   void on(const HostId& from, const CallReport& report);

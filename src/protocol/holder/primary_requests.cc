@@ -88,6 +88,13 @@ void Primary::list_calls(Callback<CallList> done) {
   output_.after_commit([done = std::move(done), list = calls_->list()] { done(list); });
 }
 
+void Primary::trace_key(const std::string& key, const std::vector<std::string>& hostnames,
+                        Callback<KeyTrace> done) {
+  if (const Result<> imported = check_imported(); !imported) return done(pass_on(imported));
+  const auto find_calls = [this, key] { return calls_->trace(key); };
+  reception_.trace_key(key, hostnames, find_calls, std::move(done));
+}
+
 void Primary::resolve_call(CallId id, Resolution resolution, Callback<> done) {
   output_.commit_change(calls_->resolve(id, resolution), std::move(done));
 }

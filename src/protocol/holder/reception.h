@@ -9,6 +9,9 @@
 namespace keel {
 
 class PageCache;
+struct KeyTrace;
+struct TracedCall;
+struct TracedRequest;
 
 class Reception final : public Device {
  public:
@@ -27,6 +30,9 @@ class Reception final : public Device {
 
   // reception_operators.cc
   void trace(const Submission& submission, Callback<Fate> done);
+  // `find_calls` may miss the same pages as the inbox.
+  void trace_key(const std::string& key, const std::vector<std::string>& hostnames,
+                 const std::function<std::vector<TracedCall>()>& find_calls, Callback<KeyTrace> done);
   void list_clients(const std::string& after, Callback<ClientPage> done);
   void assign_client(const std::string& client, const std::string& owner, Callback<> done);
   void forget_client(const std::string& client, Callback<> done);
@@ -70,6 +76,8 @@ class Reception final : public Device {
                      std::type_identity_t<std::function<void(Callback<T>)>> action);
   // Requests whose keys find no room to open. They are in the lobby, but to an operator they are queued.
   std::vector<OpenRequest> unadmitted_requests() const;
+  std::vector<OpenRequest> open_requests() const;  // With those.
+  std::vector<TracedRequest> requests_with(const std::string& key, const std::vector<std::string>& hostnames);
 
   Tenure& tenure_;
   Context& context_;

@@ -1,8 +1,10 @@
 // What operators ask about a VM's clients and requests.
+#include "protocol/calls/call_list.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/secrets.h"
 #include "protocol/holder/reception.h"
 #include "protocol/holder/unrecorded.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 
@@ -34,6 +36,40 @@ void Reception::trace(const Submission& submission, Callback<Fate> done) {
   });
 }
 
+// It may miss.
+std::vector<TracedRequest> Reception::requests_with(const std::string& key,
+                                                    const std::vector<std::string>& hostnames) {
+  using enum TracedRequest::State;
+  std::vector<TracedRequest> all;
+  const std::vector<OpenRequest> open = hostnames.empty() ? std::vector<OpenRequest>() : open_requests();
+  for (const std::string& hostname : hostnames) {
+    const Idempotency wanted{.key = fmt::format("{} {}", hostname, key)};
+    // A repeat may be waiting to be given the reply that is kept.
+    if (const std::optional<KeyTable::Kept> kept = inbox_.tables().keys().find(wanted)) {
+      const auto status = static_cast<uint32_t>(http_guest::status_of(kept->reply.value_or("")));
+      all.push_back({hostname, kept->reply ? replied : abandoned, "", status});
+    } else if (const auto first = std::ranges::find(open, wanted.key, &OpenRequest::key);
+               first != open.end()) {
+      all.push_back({hostname, first->taken ? TracedRequest::State::taken : queued, first->request});
+    }
+  }
+  const Secrets secrets(journal_.state());
+  for (TracedRequest& request : all) request.request = secrets.hide(request.request);
+  return all;
+}
+
+void Reception::trace_key(const std::string& key, const std::vector<std::string>& hostnames,
+                          const std::function<std::vector<TracedCall>()>& find_calls,
+                          Callback<KeyTrace> done) {
+  const auto trace = std::make_shared<KeyTrace>();
+  const auto reads = [=, this] {
+    *trace = {requests_with(key, hostnames), find_calls(), gap_in_record(journal_.state(), tenure_.record())};
+  };
+  after_reading(reads, std::move(done), [this, trace](Callback<KeyTrace> answer) {
+    output_.commit_change([answer = std::move(answer), trace] { answer(*trace); });
+  });
+}
+
 void Reception::list_clients(const std::string& after, Callback<ClientPage> done) {
   const auto reads = [this, after] { std::ignore = inbox_.list_clients(after); };
   after_reading(reads, std::move(done), [this, after](Callback<ClientPage> answer) {
@@ -62,17 +98,27 @@ void Reception::forget_client(const std::string& client, Callback<> done) {
 std::vector<OpenRequest> Reception::unadmitted_requests() const {
   std::vector<OpenRequest> list;
   for (const auto& each : lobby_.keyed()) {
-    if (!inbox_.tables().keys().ticket_of(each->idempotency->key))
-      list.push_back({each->client, each->number, each->owner, false, each->idempotency->held_for});
+    if (inbox_.tables().keys().ticket_of(each->idempotency->key)) continue;
+    list.push_back({each->client, each->number, each->owner, false, each->idempotency->held_for,
+                    http_guest::method_and_path(each->body), each->idempotency->key});
   }
+  return list;
+}
+
+std::vector<OpenRequest> Reception::open_requests() const {
+  std::vector<OpenRequest> list = inbox_.list_open();
+  std::ranges::move(unadmitted_requests(), std::back_inserter(list));
   return list;
 }
 
 void Reception::list_requests(Callback<std::vector<OpenRequest>> done) {
   const auto reads = [this] { inbox_.recall_owners(); };
   after_reading(reads, std::move(done), [this](Callback<std::vector<OpenRequest>> answer) {
-    std::vector<OpenRequest> list = inbox_.list_open();
-    std::ranges::move(unadmitted_requests(), std::back_inserter(list));
+    std::vector<OpenRequest> list = open_requests();
+    const Secrets secrets(journal_.state());
+    for (OpenRequest& each : list) {
+      for (std::string* text : {&each.request, &each.key}) *text = secrets.hide(*text);
+    }
     output_.after_commit([answer = std::move(answer), list = std::move(list)] { answer(list); });
   });
 }

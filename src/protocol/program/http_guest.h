@@ -94,6 +94,22 @@ inline bool says_not_run(std::string_view reply) {
 inline constexpr std::string_view kWholeMark{"\0keel-http\x9d\x3b\xe1\x57\n\n", 16};
 static_assert(kWholeMark.starts_with(kMark));
 
+// For operators. Empty if the body does not give them, or if they are long: a secret that was cut could not
+// be hidden later.
+inline std::string method_and_path(std::string_view body) {
+  constexpr size_t kLongest = 256;
+  if (!body.starts_with(kMark)) return "";
+  const bool is_whole = body.starts_with(kWholeMark);
+  const std::string_view start = body.substr(is_whole ? kWholeMark.size() : kMark.size(), kLongest);
+  const char separator = is_whole ? ' ' : '\n';
+  const size_t method_end = start.find(separator);
+  const size_t end = start.find(separator, method_end + 1);
+  if (end == std::string_view::npos) return "";
+  std::string text(start.substr(0, end));
+  text[method_end] = ' ';
+  return text;
+}
+
 inline std::optional<Request> unwrap(std::string_view body) {
   Request request{.body = body};
   if (!body.starts_with(kMark)) return request;

@@ -162,6 +162,7 @@ struct VmStatus {
   uint64_t open_connections = 0;  // Of TCP.
   // It is halted only until its next start (Goal::fault), and nothing is known of its program or its output.
   bool has_fault = false;
+  std::optional<Duration> oldest_call;  // How long this holder has had a payment open, if it has any.
 };
 
 // How much a replica's log is worth in a takeover.

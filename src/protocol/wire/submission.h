@@ -102,7 +102,9 @@ struct OpenRequest {
   uint64_t number = 0;
   std::string owner;
   bool taken = false;
-  Duration age{};  // On this holder.
+  Duration age{};       // On this holder.
+  std::string request;  // See http_guest::method_and_path. Empty too if an earlier holder admitted it.
+  std::string key;      // As in Idempotency.
 };
 
 // Those that match all that is given.
