@@ -77,11 +77,13 @@ Result<> check_arguments(const StackContent& content) {
   size_t size = 0;
   // The first of each list is the loader's own. A policy's count is added once the rest have been accepted.
   const std::string count = std::string(restart_policy::kCountVariable) + '=';
+  const std::string name = std::string(kVmVariable) + '=';
   for (const auto* list : {&content.arguments, &content.environment}) {
     for (const std::string& argument : *list) {
       if (argument.find('\0') != std::string::npos)
         return fail(Errc::invalid, "an argument holds a zero byte");
-      if (list == &content.environment && argument.starts_with(count)) continue;
+      if (list == &content.environment && (argument.starts_with(count) || argument.starts_with(name)))
+        continue;
       if (&argument != list->data()) size += argument.size() + 1 + sizeof(uint64_t);
     }
   }

@@ -8,9 +8,6 @@
 
 namespace keel::host {
 
-// The name that the VM had when it was given the program.
-inline constexpr const char* kVmVariable = "KEEL_VM";
-
 // What to change. A setting that is not given stays as it is.
 struct Settings {
   std::string variables = "{}";  // A JSON object, with null for one to remove.

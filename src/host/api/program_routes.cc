@@ -5,7 +5,6 @@
 #include "base/hash.h"
 #include "client/client.h"
 #include "host/api/chosen_places.h"
-#include "host/api/environment.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
 #include "host/api/network_change.h"

@@ -10,6 +10,9 @@ namespace keel {
 
 using Environment = std::vector<std::string>;  // Each is NAME=VALUE.
 
+// The name that the VM had when it was given the program.
+inline constexpr const char* kVmVariable = "KEEL_VM";
+
 inline std::optional<std::string> variable_in(const Environment& environment, std::string_view name) {
   for (const std::string& text : environment) {
     if (text.starts_with(name) && text[name.size()] == '=') return text.substr(name.size() + 1);
