@@ -1787,6 +1787,11 @@ components:
           description: "`total`, `protected`, and the number in each state"
           additionalProperties: {type: integer}
         unexplained: {type: array, items: {$ref: "#/components/schemas/ReplicaSet"}}
+        outlets:
+          type: object
+          properties:
+            usual: {type: object, additionalProperties: {type: string}, description: A digest of each outlet that most hosts have}
+            odd: {type: array, items: {type: object, properties: {host: {type: string}, what: {type: string}}}}
         calls:
           type: object
           properties:

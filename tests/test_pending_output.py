@@ -203,7 +203,7 @@ def test_a_slow_bank_does_not_excuse_a_release_that_answers_badly(c, root, tmp_p
     till = Payer(c, root, None, {})
     c.bank("behave", reply_ms=[1500, 1501])
     file = till.declare(tmp_path, "till", env={"V": "2"}, health="/missing", start_within_s=8,
-                        reconciles=True)
+                        reconciles=True, up_after_s=0)  # A rehearsal would refuse it before it met the bank.
     c.keel("vm", "set", "till", "--reconciles")
     with ThreadPoolExecutor() as pool:
         rollout = pool.submit(keel, c, "apply", file, "--yes")

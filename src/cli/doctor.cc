@@ -14,7 +14,9 @@
 #include "cli/doctor_finding.h"
 #include "cli/text.h"
 #include "config/host_config.h"
+#include "config/outlet_digest.h"
 #include "control/addresses.h"
+#include "control/odd_outlets.h"
 #include "control/site_risks.h"
 #include "etcd/etcd_lease_store.h"
 #include "host/configured_outlet.h"
@@ -243,6 +245,30 @@ Finding check_outlet(const HostConfig& config, const HttpOutletConfig& outlet) {
                "Check the outlet's oauth, and that its ca has the token server's authority");
 }
 
+// It goes by this host's file, so that a mistake shows before the daemon has read it.
+Finding check_others_outlets(const HostConfig& config, const Tls& tls) {
+  Profile cluster;
+  if (const auto entries =
+          ask_etcd_list(tls, {config.lease_store, config.peer_address.host}, kHostKeyPrefix)) {
+    for (const auto& [name, record] : decode_hosts(*entries)) {
+      if (const Result<Address> address = parse_address(record.api_address)) cluster.hosts[name] = *address;
+    }
+  }
+  const Result<Json> status = cluster.hosts.empty() ? Json() : ApiClient(cluster, tls).get("/v1/status");
+  if (!status || !status->contains("outlets")) return {Verdict::ok, "no host says which it has"};
+  const Json& outlets = status->at("outlets");
+  OutletDigests usual;
+  for (const auto& [outlet, digest] : outlets.at("usual").items())
+    usual.push_back({outlet, std::stoull(digest.get<std::string>(), nullptr, 16)});
+  std::vector<std::string> odd;
+  if (const std::string own = differences(outlet_digests(config), usual); !own.empty())
+    odd.push_back("this file: " + own);
+  for (const Json& host : outlets.at("odd"))
+    odd.push_back(word(host.at("host")) + ": " + word(host.at("what")));
+  return judge(odd.empty(), Verdict::warning, odd.empty() ? "all are the same" : some_of(odd),
+               "Give every host the same outlets, and send each SIGHUP. A VM can fail over to any of them");
+}
+
 // It only lists, since a host may be unable to remove what it has written.
 Finding check_backups(const BackupConfig& config) {
   const backup::Location& location = config.location;
@@ -284,6 +310,8 @@ Result<> doctor(Cli& cli, const std::string& file) {
                             check_outlet(*config, name, *tls));
     for (const auto& [name, outlet] : config->http_outlets)
       findings.emplace_back("outlet " + name, check_outlet(*config, outlet));
+    if (std::ranges::any_of(members, &EtcdMember::leader))
+      findings.emplace_back("hosts' outlets", check_others_outlets(*config, *tls));
     findings.emplace_back("servers' certificates", check_peers(*tls));
   }
   if (config->backup) findings.emplace_back("backups", check_backups(*config->backup));

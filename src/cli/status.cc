@@ -168,6 +168,8 @@ std::string status_text(const Json& status) {
     notes.push_back({word(host.at("host")), word(host.at("trouble"))});
   for (const Json& host : hosts.at("inactive"))
     notes.push_back({word(host.at("host")), word(host.at("mode"))});
+  for (const Json& host : status.value("outlets", Json::object()).value("odd", Json::array()))
+    notes.push_back({word(host.at("host")), word(host.at("what"))});
   Rows members;
   for (const Json& member : status.at("lease_store").at("members")) {
     if (member.at("answers") == true && !is_blank(member.at("problem")))

@@ -1,7 +1,7 @@
 find_package(tomlplusplus REQUIRED)
 
 keel_library(keel_config
-  SOURCES backup_config.cc files.cc host_config.cc http_outlet_config.cc profile.cc selector.cc toml_depth.cc toml_reader.cc
+  SOURCES backup_config.cc files.cc host_config.cc outlet_digest.cc http_outlet_config.cc profile.cc selector.cc toml_depth.cc toml_reader.cc
   DEPS keel_backup_terms keel_net tomlplusplus::tomlplusplus)
 
 add_library(keel_cpu_check OBJECT cpu_check.cc)

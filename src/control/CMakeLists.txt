@@ -1,7 +1,7 @@
 keel_library(keel_control
   SOURCES addresses.cc commands.cc control.cc controller.cc copy_marks.cc drain.cc election.cc fleet.cc fleet_reader.cc goals.cc
           host_record.cc import_review.cc level.cc lift.cc lost_hosts.cc original.cc placement_desk.cc placer.cc planner.cc
-          room.cc
+          odd_outlets.cc room.cc
           rebalance.cc rebuild.cc rebuild_plan.cc site_risks.cc sites.cc sweeper.cc unexplained.cc
   DEPS keel_protocol)
 

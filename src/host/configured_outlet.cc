@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/lifetime.h"
+#include "config/outlet_digest.h"
 #include "outlet/etcd_outlet.h"
 #include "outlet/http_outlet.h"
 
@@ -63,8 +64,15 @@ ConfiguredOutlets::ConfiguredOutlets(Executor executor, Executor away, const Hos
       services_(services) {
   for (const auto& [name, outlet] : config.outlets) {
     names_.push_back(name);
+    digests_.push_back({name, digest_of(outlet)});
     outlets_[name] = make(name);
   }
+}
+
+OutletDigests ConfiguredOutlets::digests() const {
+  OutletDigests all = services_.digests();
+  all.insert(all.end(), digests_.begin(), digests_.end());
+  return all;
 }
 
 Outlet& ConfiguredOutlets::named(const std::string& name) {

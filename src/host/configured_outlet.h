@@ -26,6 +26,7 @@ class ConfiguredOutlets final : public Outlets {
 
   OutletNames names() const override { return names_; }
   Outlet& named(const std::string& name) override;
+  OutletDigests digests() const override;
   OutletNames names_for_calls() const override { return services_.names(); }
   CallOutlet* for_calls(const std::string& name) override;
   std::string callee_of(const std::string& name) const override { return services_.callee_of(name); }
@@ -42,6 +43,7 @@ class ConfiguredOutlets final : public Outlets {
   std::string source_;
   const HttpsServices& services_;
   OutletNames names_;
+  OutletDigests digests_;  // Of those.
   std::map<std::string, std::unique_ptr<Outlet>> outlets_;
   std::map<std::string, HttpsOutlet> for_calls_;
 };

@@ -1,5 +1,7 @@
 #include "host/https_services.h"
 
+#include "config/outlet_digest.h"
+
 namespace keel::host {
 
 HttpsServices::Reading HttpsServices::read(const HostConfig& config) const {
@@ -17,7 +19,10 @@ HttpsServices::Reading HttpsServices::read(const HostConfig& config) const {
     if (auto usable = service ? std::make_shared<const HttpsService>(std::move(*service)) : find(name))
       loaded[name] = std::move(usable);
   }
-  return {result, std::move(loaded), config.vm_outlets};
+  OutletDigests digests;
+  for (const auto& [name, service] : loaded) digests.push_back({name, digest_of(service->config)});
+  for (const auto& [name, callee] : config.vm_outlets) digests.push_back({name, digest_of(callee)});
+  return {result, std::move(loaded), config.vm_outlets, std::move(digests)};
 }
 
 Result<> HttpsServices::take(Reading& reading) {
@@ -25,6 +30,7 @@ Result<> HttpsServices::take(Reading& reading) {
   const std::lock_guard lock(mutex_);
   services_.swap(*reading.services);
   callees_.swap(reading.callees);
+  digests_.swap(reading.digests);
   return reading.result;
 }
 
@@ -70,6 +76,11 @@ std::vector<std::string> HttpsServices::repeatable_at_callee(const std::string& 
   const std::lock_guard lock(mutex_);
   const auto found = callees_.find(name);
   return found == callees_.end() ? std::vector<std::string>() : found->second.repeatable;
+}
+
+OutletDigests HttpsServices::digests() const {
+  const std::lock_guard lock(mutex_);
+  return digests_;
 }
 
 OutletNames HttpsServices::names() const {

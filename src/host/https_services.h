@@ -6,6 +6,7 @@
 
 #include "config/host_config.h"
 #include "outlet/https_service.h"
+#include "protocol/ports/outlet_digests.h"
 
 namespace keel::host {
 
@@ -17,6 +18,7 @@ class HttpsServices {
     Result<> result;
     std::optional<ByName> services;  // Nothing if all is to stay as it is.
     std::map<std::string, VmOutletConfig> callees;
+    OutletDigests digests;
   };
 
   // These can take seconds. An outlet whose files cannot be used stays as it was, and gives the error.
@@ -31,12 +33,14 @@ class HttpsServices {
   std::string callee_of(const std::string& name) const;  // This and the next two are as in Outlets.
   bool callee_did_nothing(const std::string& name, uint32_t status) const;
   std::vector<std::string> repeatable_at_callee(const std::string& name) const;
-  OutletNames names() const;  // Of both kinds.
+  OutletNames names() const;  // This and the next are of both kinds.
+  OutletDigests digests() const;
 
  private:
   mutable std::mutex mutex_;
   ByName services_;
   std::map<std::string, VmOutletConfig> callees_;
+  OutletDigests digests_;
 };
 
 }  // namespace keel::host

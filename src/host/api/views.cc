@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "control/odd_outlets.h"
 #include "control/site_risks.h"
 #include "host/api/backup_view.h"
 #include "host/api/program_json.h"
@@ -325,6 +326,21 @@ Json sites_json(const Overview& overview) {
   return {{"ok", risks.warnings.empty()}, {"warnings", risks.warnings}, {"list", std::move(list)}};
 }
 
+Json outlets_json(const Overview& overview) {
+  std::map<HostId, OutletDigests> hosts;
+  for (const auto& [name, report] : overview.reports) {
+    if (!report.outlet_digests.empty()) hosts[name] = report.outlet_digests;
+  }
+  const OutletDigests usual = usual_outlets(hosts);
+  Json out{{"usual", Json::object()}, {"odd", Json::array()}};
+  for (const auto& [outlet, digest] : usual) out["usual"][outlet] = to_hex(digest);
+  for (const auto& [name, own] : hosts) {
+    if (const std::string what = differences(own, usual); !what.empty())
+      out["odd"].push_back({{"host", name.value}, {"what", what}});
+  }
+  return out;
+}
+
 Json host_summary_json(const Overview& overview) {
   Json down = Json::array();
   Json lost = Json::array();
@@ -443,6 +459,7 @@ Json status_json(const Overview& overview) {
           {"lease_store", lease_store_json(overview)},
           {"controller", name_or_null(overview.controller)},
           {"hosts", host_summary_json(overview)},
+          {"outlets", outlets_json(overview)},
           {"sites", sites_json(overview)},
           {"backups", backups_json(views)},
           {"versions", versions_json(overview)},

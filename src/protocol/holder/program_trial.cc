@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRunnerPatience = 5s;
 constexpr Duration kProbePatience = 5s;
+constexpr Duration kBetweenHealthChecks = 200ms;
 constexpr size_t kLastWords = 1 * KiB;
 constexpr Pace kFreePace{.epochs = UINT64_MAX, .bytes = UINT64_MAX, .epoch_bytes = 1 * MiB};
 
@@ -45,6 +46,7 @@ ProgramTrial::ProgramTrial(Context& context, MachineStart start, const NewProgra
       start_(std::move(start)),
       program_(program),
       has_port_(http_guest::port_in(program.program.environment) != 0),
+      health_path_(variable_in(program.program.environment, http_guest::kHealthVariable)),
       secrets_(std::move(secrets)),
       wake_(std::move(wake)),
       commit_(std::move(commit)) {
@@ -94,6 +96,8 @@ std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time
     if (overdue) decide(failure("never had its files"));
   } else if (run_.probed) {
     if (waited >= kProbePatience) decide(failure("did not answer the probe"));
+  } else if (run_.unhealthy) {
+    watch_health(waited);
   } else if (has_port_) {
     if (waited >= program_.start_within) decide(failure(why_not_up(program_.program, program_.start_within)));
   } else if (has_run_for(*machine_, program_.up_after, waited, run_.own_time_before)) {
@@ -109,6 +113,8 @@ void ProgramTrial::on_epoch(Epoch epoch) {
   const std::string printed = secrets_.hide_next(run_.unfinished, epoch.console, epoch.exit.has_value());
   run_.last_words = std::string(last_words_of(run_.last_words + printed));
   if (const auto verdict = run_.probed ? judge_probe(epoch) : std::nullopt) return decide_and_wake(*verdict);
+  if (const auto verdict = run_.unhealthy ? judge_health(epoch) : std::nullopt)
+    return decide_and_wake(*verdict);
   if (epoch.exit) {
     const std::string why = run_.awaits_files ? to_string(*epoch.exit) + " before it was up"
                                               : why_not_up(program_.program, *epoch.exit);
@@ -122,10 +128,14 @@ void ProgramTrial::on_epoch(Epoch epoch) {
     if (commit_ || program_.up_after == Duration{}) return decide_and_wake({});
   }
   if (!run_.awaits_files && epoch.up) {
-    if (!probes_) return decide_and_wake({});
-    run_.probed = true;
-    run_.waiting_since.reset();
-    machine_->deliver(GuestRequest{1, std::string(kCommonClient), 1, http_guest::health_check("/")});
+    if (!probes_ && !health_path_) return decide_and_wake({});
+    if (probes_) {
+      run_.probed = true;
+      run_.waiting_since.reset();
+    } else {
+      run_.unhealthy = "it gave no answer";
+    }
+    ask(probes_ ? "/" : *health_path_);
   }
   if (commit_) return std::function{wake_}();
   for (const GuestSwap& swap : epoch.swaps) {
@@ -134,9 +144,38 @@ void ProgramTrial::on_epoch(Epoch epoch) {
   for (const GuestCall& call : epoch.calls) {
     if (call.step != CallStep::made) continue;
     ++run_.swaps[call.outlet];
+    run_.has_called = true;
     const Bytes response = error_response(CallError::not_sent, "this is a rehearsal, which makes no calls");
     machine_->deliver(in_pieces({.ticket = call.ticket, .piece = response}).front());
   }
+}
+
+void ProgramTrial::ask(const std::string& path) {
+  const uint64_t number = ++run_.requests;
+  run_.awaits_reply = true;
+  machine_->deliver(GuestRequest{number, std::string(kCommonClient), number, http_guest::health_check(path)});
+}
+
+// Some servers listen before they have loaded their application, so a port shows little.
+void ProgramTrial::watch_health(Duration waited) {
+  if (waited >= program_.start_within) {
+    return decide(failure(fmt::format("did not pass its health path within {:g} s: {}",
+                                      to_ms(program_.start_within) / 1000, *run_.unhealthy)));
+  }
+  if (run_.awaits_reply || waited - run_.asked_after < kBetweenHealthChecks) return;
+  run_.asked_after = waited;
+  ask(*health_path_);
+}
+
+std::optional<ProgramTrial::Verdict> ProgramTrial::judge_health(const Epoch& epoch) {
+  if (epoch.replies.empty()) return std::nullopt;
+  const std::string& reply = epoch.replies.back().body;
+  const int status = http_guest::status_of(reply);
+  // Its own complaint may be about a bank that the rehearsal has kept from it. The real start will tell.
+  if (status / 100 == 2 || (run_.has_called && !http_guest::is_by_keel(reply))) return Verdict();
+  run_.awaits_reply = false;
+  run_.unhealthy = fmt::format("it got {}", status);
+  return std::nullopt;
 }
 
 // A good program may well lack this method or path, or say that it is not ready.

@@ -31,9 +31,9 @@ class ProgramTrial {
   using Verdict = Result<>;
   using Commit = std::function<void(Bytes disk_changes, std::string console)>;
 
-  // Without `commit` it is a rehearsal, which has no effect and lasts until the program is up. With it, it
-  // lasts until the program's files are on the disk. `start` describes the VM, and has no callbacks. `wake`
-  // must lead to `advance`, and may destroy this.
+  // Without `commit` it is a rehearsal, which has no effect and lasts until the program is up and passes any
+  // health path. With it, it lasts until the program's files are on the disk. `start` describes the VM, and
+  // has no callbacks. `wake` must lead to `advance`, and may destroy this.
   ProgramTrial(Context& context, MachineStart start, const NewProgram& program, Secrets secrets,
                std::function<void()> wake, Commit commit = {});
 
@@ -49,6 +49,9 @@ class ProgramTrial {
   void on_epoch(Epoch epoch);
   void answer(const GuestSwap& swap);
   static std::optional<Verdict> judge_probe(const Epoch& epoch);
+  void ask(const std::string& path);
+  void watch_health(Duration waited);
+  std::optional<Verdict> judge_health(const Epoch& epoch);
   void decide(Verdict verdict);
   void decide_and_wake(Verdict verdict);
   tl::unexpected<Error> failure(const std::string& why) const;
@@ -62,6 +65,12 @@ class ProgramTrial {
     bool started = false;
     bool awaits_files = false;
     bool probed = false;
+    uint64_t requests = 0;
+    // Set while it listens and its health path has yet to pass.
+    std::optional<std::string> unhealthy;
+    bool awaits_reply = false;
+    Duration asked_after{};                 // As `waited`.
+    bool has_called = false;                // And has been refused, as all calls are here.
     std::optional<Duration> waiting_since;  // For the runner, then for the files, and then for the program.
     std::optional<Duration> launched_at;
     Duration own_time_before{};  // As of `waiting_since`.
@@ -78,6 +87,7 @@ class ProgramTrial {
   MachineStart start_;
   const NewProgram program_;
   const bool has_port_;
+  const std::optional<std::string> health_path_;
   const Secrets secrets_;
   std::function<void()> wake_;
   Commit commit_;

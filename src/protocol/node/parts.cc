@@ -326,6 +326,7 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
   HostReport report{context.trouble, context.leaving, context.ports.store.free_bytes()};
   report.disk_stalled = context.disk_stalled();
   report.outlets = heartbeats.outlets();
+  if (only_vm.empty()) report.outlet_digests = context.ports.outlets.digests();
   report.lacks_lease_store = !context.leases.reachable();
   report.may_hold_still = !report.disk_stalled && lives.may_hold_still();
   report.era = lives.era();

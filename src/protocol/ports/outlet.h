@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "protocol/ports/outlet_digests.h"
 #include "protocol/program/outlets.h"
 
 namespace keel {
@@ -103,6 +104,7 @@ class Outlets {
   virtual OutletNames names() const = 0;  // Of those that take swaps.
   // For any other name, an outlet whose every call fails and says why.
   virtual Outlet& named(const std::string& name) = 0;
+  virtual OutletDigests digests() const { return {}; }        // Of all kinds.
   virtual OutletNames names_for_calls() const { return {}; }  // To services and to VMs.
   // Null unless it has one of that name that takes calls. The configuration may change, so do not keep it.
   virtual CallOutlet* for_calls(const std::string& /*name*/) { return nullptr; }

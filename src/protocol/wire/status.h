@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "protocol/ports/machine.h"
+#include "protocol/ports/outlet_digests.h"
 #include "protocol/ports/store.h"
 #include "protocol/records/life_record.h"
 #include "protocol/records/record.h"
@@ -257,6 +258,7 @@ struct HostReport {
   std::vector<std::string> calling_for;  // VMs that have left it, and have yet to hear how its calls ended.
   bool lost_records = false;             // Damage may have taken all trace of a replica.
   std::vector<HostSilence> silences;     // Of the other hosts of the VMs that it holds.
+  OutletDigests outlet_digests;          // Only in a report on all VMs. A host of 0.6.0 has none.
 
   std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
   bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }

@@ -136,12 +136,13 @@ KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp
             (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
             (19, proposed), (156, mending), (157, lost_commit), (520, labels), (560, end_unknown),
             (561, votes), (640, originals), (702, rules_change));
+KEEL_FIELDS(OutletDigest, (1, outlet), (2, digest));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostSilence, (1, host), (2, length));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
             (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
             (70, disk_stalled), (71, outlets), (72, lacks_lease_store), (280, calling_for),
-            (641, lost_records), (700, silences));
+            (641, lost_records), (700, silences), (740, outlet_digests));
 
 // Messages. One without fields needs no line of its own.
 KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, check_outlet), (6, wanted),

@@ -1,0 +1,15 @@
+// Digests of outlets' settings, by which hosts are compared. Anyone who may see the status gets them, so they
+// leave out credentials. They also leave out what may rightly differ: files' paths, and timeouts.
+#pragma once
+
+#include "config/host_config.h"
+#include "protocol/ports/outlet_digests.h"
+
+namespace keel {
+
+uint64_t digest_of(const OutletConfig& outlet);
+uint64_t digest_of(const HttpOutletConfig& outlet);
+uint64_t digest_of(const VmOutletConfig& outlet);
+OutletDigests outlet_digests(const HostConfig& config);
+
+}  // namespace keel
