@@ -6,7 +6,8 @@ import signal
 
 import pytest
 
-from harness import wait_for
+from harness import BUILD, CommandFailed, wait_for
+from harness.cluster import run
 from https_receiver import Receiver
 from test_http_outlets import c  # noqa: F401
 from test_processes import add_gunicorn
@@ -58,6 +59,18 @@ def test_a_host_whose_outlets_differ_is_named(c, tmp_path):  # noqa: F811
         assert "it lacks the outlet plain" in keel(c, "status").stdout
         verdict, found = doctors_word(c, "h1")
         assert verdict == "warning" and "h2" in found and "h3" in found and "this file" not in found
+
+
+def test_a_local_cluster_takes_its_outlets_from_a_file(start_cluster, tmp_path):
+    file = tmp_path / "outlets.toml"
+    file.write_text('[outlets.ledger]\nkind = "vm"\nvn = "ledger"\n')
+    with pytest.raises(CommandFailed, match="outlets.toml") as refused:
+        run(BUILD / "bin/keel", "dev", "--dir", tmp_path / "none", "up", "--outlets", file)
+    assert refused.value.code == 2 and not (tmp_path / "none").exists()
+
+    file.write_text('\ufeff[outlets.ledger]\r\nkind = "vm"\r\nvm = "ledger"\r\n')
+    outlets = start_cluster(outlets=file).keel("status")["outlets"]
+    assert (sorted(outlets["usual"]), outlets["odd"]) == (["default", "ledger"], [])
 
 
 @pytest.fixture

@@ -68,6 +68,8 @@ class DevCommands {
     up->add_option("--lease-members", options_->lease_members,
                    "5, 3 or 1 (default: as many as the racks allow)");
     up->add_flag("--etcd-outlet", options_->etcd_outlet, "Send guests' swaps to etcd, and not to the bank");
+    up->add_option("--outlets", options_->outlets, "Give every host the [outlets.NAME] tables in this file")
+        ->type_name("FILE");
     up->add_flag("--backups", options_->backups,
                  "Back every VM up to DIR/backups, for the key DIR/backup.key");
     up->add_flag("--no-stand-ins", options_->no_stand_ins,

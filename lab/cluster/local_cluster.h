@@ -30,6 +30,7 @@ struct LocalOptions {
   bool payments_outlet = false;  // Adds the outlet `payments`, for keyed calls to the bank.
   double repair_after_s = 30;    // How long a host may be away before its replicas are rebuilt elsewhere.
   bool no_stand_ins = false;
+  std::filesystem::path outlets;  // A file of outlets' tables, as in keeld.toml, for every host.
   bool backups = false;  // Of every VM, to `backups` in the directory, for the key in `backup.key` there.
   std::optional<uint64_t> poll_us;
   std::vector<std::string>

@@ -171,6 +171,32 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   return spec;
 }
 
+Result<HostConfig> read_outlets_file(const fs::path& file) {
+  if (file.empty()) return HostConfig();
+  const auto read = [](const TomlTable& in) {
+    HostConfig config;
+    read_outlets(in, config);
+    return config;
+  };
+  return read_toml(file, read).map_error([](const Error& error) {
+    return Error{Errc::invalid, error.message};
+  });
+}
+
+// They take the place of any with the same names, whatever their kinds.
+void add_outlets(const HostConfig& given, HostConfig& config) {
+  const auto add = [&](const auto& outlets, auto& those_of_its_kind) {
+    for (const auto& [name, outlet] : outlets) {
+      config.outlets.erase(name);
+      config.http_outlets.erase(name);
+      those_of_its_kind[name] = outlet;
+    }
+  };
+  add(given.outlets, config.outlets);
+  add(given.http_outlets, config.http_outlets);
+  add(given.vm_outlets, config.vm_outlets);
+}
+
 Result<BackupConfig> prepare_backups(const fs::path& directory) {
   const fs::path store = directory / "backups";
   const fs::path key_file = directory / "backup.key";
@@ -239,6 +265,8 @@ Result<LocalPlan> plan_local_cluster(const LocalOptions& options) {
   if (options.site_delay_ms > 0 && !in_private_network())
     return fail(Errc::conflict,
                 "a delay between sites needs a cluster that is started under `keel dev isolate`");
+  const Result<HostConfig> outlets = read_outlets_file(options.outlets);
+  if (!outlets) return pass_on(outlets);
   KEEL_TRY(make_directory(options.directory));
   LocalPlan plan{.directory = canonical(options.directory)};
   auto lock = lock_directory(plan.directory);
@@ -249,6 +277,7 @@ Result<LocalPlan> plan_local_cluster(const LocalOptions& options) {
   if (!shape) return pass_on(shape);
   plan.isolated = shape->isolated;
   plan.spec = describe(*shape, options);
+  add_outlets(*outlets, plan.spec.shared);
   if (options.backups)
     KEEL_TRY(
         prepare_backups(plan.directory).map([&](const auto& config) { plan.spec.shared.backup = config; }));
