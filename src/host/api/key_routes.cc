@@ -3,6 +3,7 @@
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "protocol/calls/call_list.h"
+#include "protocol/calls/call_text.h"
 
 namespace keel::host {
 namespace {

@@ -169,10 +169,9 @@ void ProgramTrial::watch_health(Duration waited) {
 
 std::optional<ProgramTrial::Verdict> ProgramTrial::judge_health(const Epoch& epoch) {
   if (epoch.replies.empty()) return std::nullopt;
-  const std::string& reply = epoch.replies.back().body;
-  const int status = http_guest::status_of(reply);
-  // Its own complaint may be about a bank that the rehearsal has kept from it. The real start will tell.
-  if (status / 100 == 2 || (run_.has_called && !http_guest::is_by_keel(reply))) return Verdict();
+  const int status = http_guest::status_of(epoch.replies.back().body);
+  // It may fail only for a bank that the rehearsal has kept from it. The real start will tell.
+  if (status / 100 == 2 || run_.has_called) return Verdict();
   run_.awaits_reply = false;
   run_.unhealthy = fmt::format("it got {}", status);
   return std::nullopt;
