@@ -5,8 +5,6 @@ import re
 import signal
 import subprocess
 
-import pytest
-
 from harness import BUILD
 from harness.cluster import wait_for
 from test_apply import INTERRUPTED, REFUSED, USAGE, c, changes, declare, programs, refusal  # noqa: F401
@@ -39,8 +37,8 @@ def test_a_guest_knows_its_vms_name_and_no_file_can_change_it(c, declare):  # no
 
 def test_a_batch_spans_tables_once_their_program_has_been_tried(c, declare, tmp_path):  # noqa: F811
     def roll_out(tables):
-        text = "".join(declare(name=name, count=count, program=program).read_text()
-                       for name, count, program in tables)
+        text = "".join(declare(name=name, count=count, program=file).read_text()
+                       for name, count, file in tables)
         (tmp_path / "all.toml").write_text(text)
         done = keel(c, "apply", tmp_path / "all.toml", "--yes", "--batch", 3, "--watch", 0)
         assert done.returncode == 0, done.stderr
