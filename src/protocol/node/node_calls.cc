@@ -112,9 +112,8 @@ void Node::list_connections(const std::string& name, const Callback<network::Con
 
 void Node::trace_key(const std::string& name, const std::string& key,
                      const std::vector<std::string>& hostnames, Callback<KeyTrace> done) {
-  Primary* primary = parts_->primary(name);
-  primary != nullptr && primary->leased() ? primary->trace_key(key, hostnames, std::move(done))
-                                          : done(no_primary());
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.trace_key(key, hostnames, std::move(done)); });
 }
 
 void Node::give_up_call(const std::string& name, CallId id, Callback<GivenUp> done) {
