@@ -11,7 +11,7 @@ target_include_directories(keel_storage_messages SYSTEM PUBLIC ${generated})
 # The store itself, over its two seams: all that the simulator needs.
 keel_library(keel_storage_core
   SOURCES catalog.cc disk_store.cc file_system.cc format.cc format_1/migration.cc format_1/scan.cc page_check.cc sequencer.cc
-          segments/acknowledged.cc segments/apply_queue.cc segments/data_files.cc
+          segments/acknowledged.cc segments/apply_queue.cc segments/data_files.cc segments/stock.cc
           segments/exporter.cc segments/lane.cc segments/log_queue.cc segments/nonces.cc segments/write_size.cc
           segments/contents.cc segments/index.cc segments/layer.cc segments/layout.cc segments/pool.cc segments/reading.cc
           segments/replica.cc segments/right_of_way.cc segments/segment_store.cc segments/start.cc segments/survey.cc segments/sweep.cc

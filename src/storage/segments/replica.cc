@@ -40,6 +40,7 @@ void Replica::log(const std::shared_ptr<Life>& life, Record record, Done done) {
   if (const auto* append = std::get_if<AppendRecord>(&record)) set_body(entry, append->entry.checkpoint);
   entry.enter = [this, vault = life->vault, size = entry.left(),
                  record = std::move(record)](const Extents& body) {
+    parts_.sweeper.note_change(vm_);
     // A copy compares every page, and most of the log that it drops is likely to be right.
     const auto* reset = std::get_if<ResetRecord>(&record);
     while (reset != nullptr && !reset->images_synced && !durable().log.empty()) apply_next();
@@ -102,6 +103,7 @@ void Replica::remove(Done done) {
   life->overtaken = parts_.writer.abandon(vm_);
   const auto enter = [this](const Extents&) {
     KEEL_ASSERT(parts_.contents.add(RemoveRecord{vm_}, {}));
+    parts_.sweeper.note_change(vm_);
     parts_.sweeper.sweep_soon();
   };
   const auto removed = [life] {
@@ -124,6 +126,7 @@ void Replica::remove(Done done) {
 void Replica::apply_next() {
   held().index->add(durable().log.front().checkpoint, held().bodies.front());
   parts_.contents.mark_applied(vm_);
+  parts_.sweeper.note_change(vm_);
 }
 
 // It only changes the index in memory, so it needs no worker. Reads, exports and copies wait for it.
@@ -209,6 +212,7 @@ void Replica::write_pages(Bytes changes, Done done) {
     entry.enter = [this, changes](const Extents& body) {
       held().index->add({.guest = changes}, body);
       held().unswept += changes.size();
+      parts_.sweeper.note_change(vm_);
     };
     parts_.writer.add(vm_, std::move(entry));
   });
@@ -223,6 +227,7 @@ void Replica::fill_hole(const Checkpoint& checkpoint, Done done) {
     entry.enter = [this, checkpoint](const Extents& body) {
       KEEL_ASSERT(parts_.contents.fill_hole(vm_, checkpoint, body));
       held().unswept += checkpoint.size();
+      parts_.sweeper.note_change(vm_);
     };
     parts_.writer.add(vm_, std::move(entry));
   });

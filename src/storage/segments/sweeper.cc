@@ -28,9 +28,7 @@ constexpr Duration kShortestSpell = 100ms;
 
 constexpr uint64_t minus(uint64_t from, uint64_t taken) { return from - std::min(from, taken); }
 
-uint64_t yielded_by(const Held& held) {
-  return (held.index->pages() * kPageSize + held.unswept) / kYieldedShare;
-}
+uint64_t yielded_by(const Held& held) { return Stock::size_of(held) / kYieldedShare; }
 
 // How fast the cost of cleaning a segment falls, if its bytes die at a rate that falls with their age.
 double gain_from_waiting(uint64_t live, uint64_t size, uint64_t age) {
@@ -87,26 +85,14 @@ uint64_t Sweeper::sure_to_hold() const { return pool_.segment_size() - kMaxPatch
 
 void Sweeper::take_stock() {
   const uint64_t size = pool_.segment_size();
-  uint64_t owed = 0;
-  uint64_t yielded = 0;
-  uint64_t unapplied = 0;
-  uint64_t leaves = 0;
-  pages_ = 0;
-  memory_ = 0;
-  for (const auto& [vm, held] : contents_.replicas) {
-    pages_ += held.index->pages();
-    leaves += held.index->leaf_bytes();
-    owed += held.index->owed();
-    memory_ += held.index->memory();
-    for (const LogEntry& entry : contents_.catalog.replicas.at(vm).log) {
-      unapplied += std::max<uint64_t>(entry.checkpoint.size(), entry.checkpoint.unpacked_size);
-    }
-    yielded = std::max(yielded, yielded_by(held));
-  }
-  if (owed > 0) owed += kBlockSize + owed / KiB;  // The gaps before the leaves' mirrors.
-  owed_bytes_ = owed;
-  yielded_ = yielded / size;
-  owed_ = owed / sure_to_hold() + 1;
+  stock_.update();
+  const auto [pages, leaves, owed, memory, unapplied] = stock_.totals();
+  pages_ = pages;
+  memory_ = memory;
+  // With the gaps before the leaves' mirrors.
+  owed_bytes_ = owed == 0 ? 0 : owed + kBlockSize + owed / KiB;
+  yielded_ = stock_.largest() / kYieldedShare / size;
+  owed_ = owed_bytes_ / sure_to_hold() + 1;
   soon_owed_ = unapplied / sure_to_hold();
   // Enough for one sweep that gains nothing, and then for one that cleans.
   kept_ = 2 * owed_ + 2 + pool_.used().size() / kCleaningShare;
@@ -296,6 +282,8 @@ void Sweeper::trade_room_for_speed() {
 }
 
 void Sweeper::start() {
+  const Stock afresh(contents_);
+  KEEL_ASSERT(afresh.totals() == stock_.totals() && afresh.largest() == stock_.largest());
   trade_room_for_speed();
   Round& round = round_.emplace(Round{});
   const uint64_t size = pool_.segment_size();
@@ -425,6 +413,7 @@ void Sweeper::finish() {
     const auto held = contents_.replicas.find(vm);
     if (held == contents_.replicas.end() || held->second.index != index) continue;
     held->second.unswept -= round.unswept.at(vm);
+    stock_.note_change(vm);
     // Only now would a repair see what is lost.
     if (sweep.harmed().contains(at)) disk_.after({}, [this, harmed = vm] { on_harm_(harmed); });
   }

@@ -3,6 +3,7 @@
 
 #include "storage/segments/contents.h"
 #include "storage/segments/lane.h"
+#include "storage/segments/stock.h"
 
 namespace keel::storage::segments {
 
@@ -30,6 +31,8 @@ class Sweeper {
   bool has_room(VmId vm, uint64_t bytes) const;
   // Votes may use all but what one sweep needs. That sweep frees the segments that they have left behind.
   bool may_take_segment() const { return pool_.free() > 0 && pool_.room() > std::max(owed_, still_needed()); }
+
+  void note_change(VmId vm) { stock_.note_change(vm); }
 
   // At the next `go_on`, or once the sweep under way has ended.
   void sweep_soon() { counts_are_old_ = true; }
@@ -99,6 +102,7 @@ class Sweeper {
   Contents& contents_;
   const Settings& settings_;
   const std::function<void(VmId)> on_harm_;
+  Stock stock_{contents_};
   uint64_t root_serial_;
   // For the tasks of Crew::background.
   stored::Root saved_root_;
