@@ -62,6 +62,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [How a commit reaches the disk](decisions/storage/commit-writes.md)
 - [A cleaned log, or reuse of free slots](decisions/storage/cleaning.md)
 - [Sweeps that keep up](decisions/storage/sweeps-that-keep-up.md)
+- [The store's growth, several files, and applies in slices](decisions/storage/growth-and-several-files.md)
 - [Small patches: chains, merged in memory](decisions/storage/patch-chains.md)
 - [A nonce for each stretch of writes, and an echo of each frame](decisions/storage/nonces-and-echoes.md)
 - [A commit that does not wait for its mark](decisions/storage/twins.md)

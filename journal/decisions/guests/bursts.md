@@ -140,3 +140,25 @@ two bursts: burst.toml with one large VM, and burst-several.toml with VMs of 256
 
 Only the 23 ms meets its target. In slower runs, a commit took about 6.5 ms plus its load at 530 MB/s, while the window aimed at 10 ms. So it stayed at 1.5 to 3 MiB, and
 the disk was far from full. Why a small commit took so long was not traced; the processors were overloaded. Not tried: aiming at the delay that the window itself adds.
+
+## A burst that never got to scanning
+
+On a loaded AMD EPYC machine a signal for each page cost about 18 µs, and a burst took 3.5 s. Profiles showed that half of memory never changed trackers.
+A step of 3 ms counted as the guest's own time, so the next epoch looked slow, and the count of fast pages began again. Now only the guest's time counts,
+and a slow epoch halves the count. Memory that goes over is also protected by a scan, which reads only the page tables, at 40 ns a page.
+
+| burst.toml, one run each | Burst, s | Its p99, ms |
+|---|---|---|
+| One large VM, on twelve cores of a shared machine: before | 3.5, 3.5, 3.7 | 17, 16, 16 |
+| ... after | 2.9 | 17 |
+| Two bursts, on 32 cores of a fresh machine: before | 1.99 | 17 |
+| ... after, with the store's changes | 1.91 | 14 |
+| ... with steps of 64 MiB, and scanning from smaller epochs on | 2.03 | 14 |
+| ... with epochs of 3 MiB or more | 1.61 | 19 |
+
+**Both targets are still missed.** The scan is now half of the runner's time. By itself it takes 0.9 ms for 2 GiB with no page written, and 1.1 ms with 500.
+Between a guest's turns it takes about 2 ms, probably because the 4 MiB of tables have left the cache. Linux cannot say which tables have changed,
+and most cuts hold an output, so neither scanning less nor cutting less is open to us.
+
+Not built: letting the daemon's threads scan a quarter each while the runner sleeps. They do not share its address space, so they would interrupt no processor
+when they protect a page, which is what defeated the runner's own threads.
