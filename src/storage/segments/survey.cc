@@ -55,7 +55,7 @@ class Surveyor {
 
   // With only zeros it may be kept in reserve, which a full disk would not grant again.
   Result<bool> is_held(uint64_t number) const {
-    const auto covered = data_->is_covered(number);
+    auto covered = data_->is_covered(number);
     if (!covered || !*covered || heads_[number].bytes != Head().bytes) return covered;
     return data_->has_blocks(number);
   }
@@ -277,7 +277,7 @@ class Surveyor {
     if (!is_next(head) || !frame.ParseFromString(echo.mapped().frame())) return false;
     const bool follows = address == survey_.end.address || address % size_ == 0;
     if (!follows || address % size_ + head->frame_size() > size_) return false;
-    const auto covered = data_->is_covered(address / size_);
+    auto covered = data_->is_covered(address / size_);
     if (!covered || !*covered) return covered;
     std::string bytes(head->frame_size(), '\0');
     KEEL_TRY(data_->read_what_is_left(address, bytes));
