@@ -23,7 +23,7 @@ uint64_t DataLayout::address_of(Place place) const {
 }
 
 Result<std::shared_ptr<DataFiles>> DataFiles::open(FileSystem& files, DataLayout layout, Access access) {
-  const std::shared_ptr<DataFiles> data(new DataFiles(layout));
+  std::shared_ptr<DataFiles> data(new DataFiles(layout));
   for (size_t index = 0; index < layout.files(); ++index) {
     auto file = files.open(kDataNames[index], access);
     if (!file && file.error().code == Errc::not_found) continue;
@@ -35,7 +35,7 @@ Result<std::shared_ptr<DataFiles>> DataFiles::open(FileSystem& files, DataLayout
 }
 
 std::shared_ptr<DataFiles> DataFiles::with_sure_reads(FileSystem& files) const {
-  const std::shared_ptr<DataFiles> sure(new DataFiles(layout()));
+  std::shared_ptr<DataFiles> sure(new DataFiles(layout()));
   for (size_t index = 0; index < sure->layout().files(); ++index)
     sure->files_[index] = storage::with_sure_reads(files_[index], files);
   return sure;
