@@ -10,6 +10,7 @@ import pytest
 
 from harness import BUILD, CommandFailed, keel, wait_for
 from harness.connections import Counter, create_redis, tunnel
+from test_audit import trail
 from test_files import install
 
 
@@ -58,6 +59,8 @@ def test_redis_counts_each_request_once_through_kills_moves_and_a_freeze(cluster
         assert int(client.stdout) == counters[0].count
     assert way.process.wait() == 0
     assert cluster.vm("cache")["generation"] >= 6
+    assert [(one["vm"], one["error"]) for one in trail(cluster) if one["action"] == "connect"] == [
+        ("cache", None)]
 
 
 def test_a_guest_reaches_a_server_by_the_local_clusters_tunnel_on_one_connection(start_cluster, tmp_path):

@@ -1,7 +1,9 @@
 """TCP connections by the hosts' TUN devices, to peers in a namespace of the test's own."""
 
 import json
+import random
 import socket
+import struct
 import subprocess
 from contextlib import ExitStack
 
@@ -12,6 +14,8 @@ from harness.connections import Counter, RoutedNetwork, create_redis, ip
 from test_files import PYTHON, python_root, write
 
 pytestmark = pytest.mark.network_faults
+
+SYN = 2
 
 # It listens at two ports, and dials whatever a request names.
 EXPLORER = """
@@ -39,6 +43,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
 http.server.HTTPServer(("", 8080), Handler).serve_forever()
 """
+
+
+def with_checksum(source, destination, segment):
+    covered = socket.inet_aton(source) + socket.inet_aton(destination) + struct.pack("!HH", 6, 20) + segment
+    return segment[:16] + struct.pack("!H", -sum(struct.unpack("!16H", covered)) % 0xffff) + segment[18:]
 
 
 @pytest.fixture
@@ -135,6 +144,33 @@ def test_a_guest_reaches_and_is_reached_by_nothing_but_what_it_was_given(cluster
             server.setblocking(False)
             with pytest.raises(BlockingIOError):
                 server.accept()
+
+
+@pytest.mark.alone
+def test_a_flood_at_one_vm_costs_another_no_connection_and_no_failover(cluster, routed, tmp_path):
+    vms = [create_redis(cluster, name, tmp_path / name, "--hosts", "h1,h2,h3", "--address", "auto",
+                        "--listen", "6379:from=10.9.0.0/24", settings=["--protected-mode", "no"])
+           for name in ("flooded", "other")]
+    flooded, other = (vm["network"]["address"] for vm in vms)
+    with routed.among_peers():
+        counters = [Counter(socket.create_connection((address, 6379), 30), "key")
+                    for address in (flooded, other)]
+        raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+    chance = random.Random(1)
+    with raw:
+        raw.bind((routed.STRANGER, 0))
+        for _ in range(20):
+            for _ in range(5000):
+                flags = chance.choice([SYN, SYN, chance.randrange(256)])
+                segment = struct.pack("!HHIIBBHHH", chance.randrange(65536), chance.choice([6379, 22]),
+                                      chance.getrandbits(32), 0, 5 << 4, flags, 1000, 0, 0)
+                raw.sendto(with_checksum(routed.STRANGER, flooded, segment), (flooded, 0))
+                raw.sendto(chance.randbytes(chance.randrange(1, 80)), (flooded, 0))
+            counters[1].await_progress()
+    for counter in counters:
+        counter.await_progress()
+        counter.stop()
+    assert [cluster.vm(vm["name"])["generation"] for vm in vms] == [vm["generation"] for vm in vms]
 
 
 def test_doctor_and_the_metrics_tell_of_a_device_that_is_missing(cluster, routed):

@@ -35,10 +35,14 @@ def measure(cluster: Cluster, counters: dict[str, Counter],
             cluster.wait_until_protected(VM)
             cluster.keel("vm", "move", VM)
             note("move")
-        primary = cluster.wait_until_protected(VM)["primary"]
-        cluster.dev("kill", primary)
+        # With its member of the lease store, which may be the leader.
+        rack = cluster.servers[cluster.wait_until_protected(VM)["primary"]]["rack"]
+        killed_ns = time.time_ns()
+        cluster.dev("kill", rack)
         note("kill")
-        cluster.dev("restart", primary)
+        resumed_ns = cluster.events(kind="resumed")[-1]["time_ns"]
+        stalls["kill", "the VM's own events"].append((resumed_ns - killed_ns) / 1e9)
+        cluster.dev("restart", rack)
     return stalls
 
 

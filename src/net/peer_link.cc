@@ -60,6 +60,9 @@ void PeerLink::connected(Result<std::unique_ptr<TlsStream>> stream) {
   if (sender_ && (!stream || !tcp_health(sender_->descriptor()).silent)) return;
   progress_at_ = steady_now();
   if (!stream) return lost(stream.error().message);
+  // No heartbeat uses this lane, and the first packets after a failover must not be the ones to find out that
+  // the peer has rebooted meanwhile.
+  if (lane_ == Lane::packets) watch_peer((*stream)->socket().descriptor(), Watch::closely);
   station_.retire(std::move(sender_));
   sender_ = std::make_unique<Sender>(station_, std::move(*stream), lane_, take_waiting(),
                                      [this](const Error& error) { lost(error.message); });

@@ -2,6 +2,7 @@
 
 #include <openssl/rand.h>
 
+#include "client/audit_header.h"
 #include "client/errors.h"
 
 namespace keel::tunnel {
@@ -64,6 +65,8 @@ void Client::dialled(size_t host, Result<std::unique_ptr<TlsStream>> stream) {
   add_header(request, "host", to_string(options_.hosts[host]));
   add_header(request, "connection", "upgrade");
   add_header(request, "upgrade", kProtocol);
+  // The trail needs two hosts' disks, for which a tunnel that has just lost a host must not wait.
+  if (hello_.attempt == 0) add_header(request, kAuditHeader, "true");
   stream_->write(request + "\r\n");
   std::ignore = stream_->flush();  // A new connection has room, and the reader meets any failure.
   answer_.emplace(*stream_, HttpReader::Kind::response);

@@ -1,8 +1,7 @@
 # Packets on the hosts, and tunnels
 
 The problem: a guest's TCP connections must outlive every host, and a guest must reach nothing but what it was given, even if its program has overwritten its kernel.
-The TCP itself is in the guest. This entry is about all that lies between the guest and its peer. The parts are built and tested, and nothing uses them yet:
-[the last section](#what-remains-to-be-wired) lists the hooks. Options without figures were weighed, and not built.
+The TCP itself is in the guest. This entry is about all that lies between the guest and its peer. Options without figures were weighed, and not built.
 
 ```
  peer -- TUN device --+                 any host                      the primary
@@ -118,59 +117,54 @@ The TUN device needs no offloads for 200 MB/s, so it has none.
 Eleven deliberate faults, from an early release to a missing reset, each failed a test. The fuzzers ran for 210,000 and 160,000 inputs, and found nothing.
 The tests' failovers lose packets but never set the guest back, which only the stack's own tests do.
 
-## What remains to be wired
+## Rules and addresses
 
-[test_cluster.cc](../../../src/tunnel/test_cluster.cc) wires the device, the edge, the server and the TUN device together, and is the pattern.
-`keel_network` has to become part of `keel_protocol`, since each will then need the other. All of this waits for the cluster's level, because an older holder would pass no packets.
+| Question | Choice | The other option, and why not |
+|---|---|---|
+| Where the rules are | In the VM's record. Replicas store them with the record's revision, so a rebuild takes the latest | In the journal, which exports would have carried for free. But a VM with no primary could then not lose a rule |
+| When an address is free | The plan is compared with the records at each use | A step in each deletion, replacement and rebuild, any of which can be broken off |
+| Taking an address from a VM | Never, until it is deleted | The plan and the record change apart, so a removal that raced with a repeat of the giving could leave two VMs with one address |
+| A new VM's address | The VM is created stopped, and one change gives the address and starts it | An address before the record could not be told from that of a deleted VM. A running VM would dial before it had one |
+| `auto` after a rebuild | Refused until the operator says where to go on | A new prefix was the first plan, but living VMs must stay inside theirs |
+| Which addresses are a host's | Each host records those of all its interfaces, and looks at its own again every 10 s. None is ever dropped | Only the configured ones. A rule for a prefix would then have reached sshd at a host's second address |
 
-### The runner and the kernel
+A floating address that came to another host after that started is known only to that host, so a primary elsewhere would let a rule reach it.
 
-| Where | Hook |
+## A tunnel's source
+
+Redis without a password serves only 127.0.0.1, so the simplest command, with no option for Redis, was refused through a tunnel.
+
+| Option | Against it |
 |---|---|
-| `ports/machine.h` | `Epoch::packets` and `Machine::deliver_packets`, each one [batch](../../../src/protocol/network/batch.h) |
-| `vm/channel.h`, `ring.h`, `runner_link`, `epoch_reader`, `runner/{inputs,kernel_host}` | A ring of records for the guest, which drops when it is full, an `InputKind`, and two kernel calls. Records count as output. Cut an epoch at about 4,096 of them, since the core reads each |
-| The kernel | The three [notes](../../../src/protocol/network/guest_notes.h), as in [test_guest.cc](../../../src/tunnel/test_guest.cc). Datagrams to port 53 become `Lookup`. After the program's end it drains, and sends `Ended` for every connection, those in `TIME_WAIT` too |
+| A password in the manual | Every newcomer meets the refusal first, and PostgreSQL's defaults would do the same |
+| Every tunnel comes from loopback | Programs trust loopback, and a client's certificate would gain that trust |
+| Only an operator's does | Built. An operator can replace the program anyway, and `ssh -L` does the same. The filter checks the source, so a client cannot claim it |
 
-### The primary
+## The third lane
 
-| Where | Hook |
-|---|---|
-| The constructor, and `end_import` | Make the `Device` once the journal is whole, and before anything is cut. After a forced recovery, call `end_connections` |
-| `Hooks` | `is_up` is a peer that is not silent. `look_up` needs a new port, over `NameLookup` |
-| `tick` | `tick`. Call `set_filter` only when the rules, the program's port or the cluster's addresses have changed, since it visits every connection |
-| `start_machine`, and each `machine_.reset()` | `guest_started` and `guest_stopped`. A drill gets an empty `Filter`. A rehearsal gets no device, so a program with `--connect` must skip it |
-| `record_epoch` | `take`. If that gives true, `note_payment` |
-| `take_epoch` | `release`, after the epoch's own `cut` and not inside `cut`. `haste_of` gives `majority` for an epoch with packets |
-| `Pacer` | Hold the guest while `held_bytes` is over half its limit. Beyond the limit, packets are dropped |
-| `record_exit`, and wherever a program is replaced without one | `end_connections` |
-| `end_facts`, `pending_outputs` | `has_paid` includes `traffic().has_exchanged_data`. `has_unread` includes `traffic().unfinished`, and any open connection of a program that would be killed |
-| `Debts::collect`, `change_program`, `acknowledge` | An unclean end lists `unfinished`. Then `clear_traffic`. An acknowledgement may clear it only while no program runs, since the bit has no serial |
-| `call_hold::is_needed`, and the constructor's hold | A VM with any rule needs the hold after a restore, an import or a forced recovery |
-| `describe` | `trouble` and `open_connections` |
+The receiver of the other two lanes stops reading when the core is 32 MiB behind. Packets that counted towards that would have held up heartbeats, so they have
+counts of their own, and are dropped. Those that leave the cluster go from the wire to the edge's loop, and never meet that host's core.
+A packet from an edge does not count as hearing from its host: the edge's thread can outlive a hung core.
 
-### The record and the addresses
+The lane has no heartbeats. A connection to a host that has rebooted would lose the first message after a failover, which is the replay, so it has keep-alives each second.
+That is from reading: a local cluster's kernel outlives its hosts and ends such connections, so moves to a rebooted host took 0.03 s even without.
 
-| Where | Hook |
-|---|---|
-| `Goal`, in `records/record.cc` | The rules, by `encode_rules` and `decode_rules`. Replicas and backups must keep them as they keep `originals`, for a rebuild and a restore |
-| `control/commands.cc` | One key for the `AddressPlan`. `give` comes before the record is swapped, and `take_back` once the VM is deleted or replaced. A copy's rules begin with no address |
-| `control/rebuild` | Give each VM its address again. Those of deleted VMs are lost with the store, so `auto` must wait for a prefix that has never been used |
-| `host/address_book` | `ClusterAddresses`: every address of each host and of each member of etcd |
+## Stalls in the product
 
-### The peer transport and the daemon
+From `python3 -m harness.stalls`: one connection that sends `INCR` to Redis in a VM, with four hosts on 12 cores of a shared machine, and data in RAM.
 
-| Where | Hook |
-|---|---|
-| `wire/messages.h`, `wire_schema.h`, the golden files | The four [messages](../../../src/protocol/network/messages.h), from number 700. `Rules` and `Target` travel as their text. `connections.cc` has the fields of `TunnelId`, which must move |
-| `wire.h`, `peer_link`, `greeter`, `peer_network` | A third `Lane`, with one flow for each VM, which drops when it is full. An `Attachment` must keep its order with its tunnel's packets |
-| `host/daemon.cc` | A thread with the `Edge`, the `tunnel::Server` and the `TunDevice`. `Announcement` and `Outbound` go there, and the other two to the VM's primary. Announcements go to every host, this one too. Tick the edge every 100 ms |
-| `config/host_config`, `packaging/keel@.service` | The device's name. `PrivateDevices` hides `/dev/net/tun`. A dialled connection begins at the primary, so every host needs the device |
+| Fault | By a tunnel: median, worst (s) | By a TUN device |
+|---|---|---|
+| A move, in three runs of 18 to 20 | 0.022 to 0.032, 0.043 | The same |
+| The primary's host is killed, 9 times | 0.20, 0.37 | 0.19, 0.20 |
+| Its rack is, with a member of etcd, in two runs of 10 while the machine's load was about 100 | 0.67 and 0.97, 1.04 | 0.61 and 0.97, 1.03 |
+| The same in a run of 8 at a load of 150. The VM itself resumed after 0.99, 1.04 | 1.03, 1.10 | 1.01, 1.11 |
+| The same with only a tunnel, in two other runs of 7 and 8 | 0.21 and 0.22, 0.40 | |
 
-### The API and the command
+The replay and the tunnel's `resume` leave nothing of TCP's back-off: a stall is the failover's own time. When the tunnel's host is the one that dies in silence, its 0.3 s of patience counts instead.
+Load lengthens leases, up to 1 s, and so does a gap in renewals: a variant that rebooted a backup 6 s before each kill had stalls of 1 s too.
+In the run at a load of 150, moves took 0.11 s and up to 0.20 s, and requests waited 0.07 s with no fault at all.
 
-| Where | Hook |
-|---|---|
-| `net/http.h`, `http_session` | A response that takes over the connection. The session then needs its `TlsStream` by pointer |
-| `host/api` | `GET /v1/vms/{vm}/tunnel`, for `Access::clients`. It reads the record, refuses a VM that has no rules, since no edge hears of that, and gives the stream to `Server::take` |
-| The routes that create and set a VM, and the apply file | `parse_rules`, and then `check_rules` |
-| `src/cli` | `keel connect` makes a `Relay` from the profile's hosts, after `reserve_descriptors`, and calls `stop` at a signal. Its forwards should default to 127.0.0.1, since whoever reaches them acts with the user's certificate |
+The tunnel's route goes by the record that the host already has. A read of the lease store would wait for an election whenever its leader had died with the tunnel's host.
+
+A killed `keel connect` can lose megabytes that its local socket had acknowledged. The local peer sees a reset, and the manual says that the promise ends at that process.

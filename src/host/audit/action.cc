@@ -51,6 +51,7 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/concurrency"}, "vm set"},
       {{"POST", "/v1/vms/{vm}/prefer-site"}, "vm set --prefer-site"},
       {{"POST", "/v1/vms/{vm}/network"}, "vm set (network)"},
+      {{"GET", "/v1/vms/{vm}/tunnel"}, "connect"},
       {{"PUT", "/v1/network"}, "network set"},
       {{"POST", "/v1/vms/{vm}/rollout"}, "apply (marking a VM)"},
       {{"PUT", "/v1/rollouts"}, "apply (recording a rollout)"},
@@ -107,7 +108,8 @@ Json parameters_json(const HttpFields& query) {
 bool is_action(const ApiRoute& route, const HttpRequest& request) {
   // A program may send thousands a second with an operator's certificate, and cannot wait for two syncs each.
   if (route.access == Access::clients)
-    return request.caller.role == Role::operator_ && route.method != "GET" &&
+    return request.caller.role == Role::operator_ &&
+           (route.method != "GET" || route.pattern.ends_with("/tunnel")) &&
            request.headers.contains(kAuditHeader);
   if (route.access != Access::operators || is_forwarded(request) || route.pattern == kRoomPattern)
     return false;

@@ -151,7 +151,7 @@ void AuditTrail::write(Json action, const Exchange& exchange, const std::functio
   exchange.when_answered([this, file = file_, offset](const HttpResponse& response) {
     Json result{{"result_of", offset}, {"status", response.status}};
     // An error's message may quote a guest.
-    if (response.status / 100 != 2) result["error"] = error_code(check_response(response).error().code);
+    if (response.status >= 300) result["error"] = error_code(check_response(response).error().code);
     services_.on_core([file, result] { file->append(result); });
   });
   file_->append(std::move(action), exchange.then(serve));
