@@ -214,7 +214,7 @@ TEST_P(Pacing, OutputsCarryNoBulkPastThePace) {
   vm->window = 3;
   vm->epoch_bytes = 128 * KiB;
   vm->send_pace();
-  tell("burst", 20'000, 4096, 1, 1);
+  tell("burst", 20'000, 4096, 1, 16);  // It writes 64 KiB whenever it finds no input.
   ASSERT_TRUE(vm->run_until([&] { return vm->pending.size() == 3; }));
   vm->machine->pace({.epoch_bytes = 128 * KiB, .output_epochs = UINT64_MAX, .output_bytes = UINT64_MAX});
   const auto bytes_for_answers = [&](size_t count) {
@@ -228,7 +228,7 @@ TEST_P(Pacing, OutputsCarryNoBulkPastThePace) {
     return vm->bytes - before;
   };
   EXPECT_LT(bytes_for_answers(2), MiB);  // With what it was held on.
-  EXPECT_LT(bytes_for_answers(20), 20 * 64 * KiB);
+  EXPECT_LT(bytes_for_answers(20), 20 * 16 * KiB);
   EXPECT_FALSE(vm->failure);
 }
 

@@ -42,9 +42,10 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     if (!input && thread && guest.clock() < deadline) return std::nullopt;
   }
   if (!input) {
-    scheduler.hurry();
-    return KEEL_NOTHING;
+    scheduler.found_no_input();
+    input = guest.inputs.peek(wanted.outcomes_only);
   }
+  if (!input) return KEEL_NOTHING;
 
   if (wanted.room && input->event.size() > sizeof(keel_event)) {
     if (input->event.size() > *wanted.room) return input->event.size();

@@ -103,10 +103,12 @@ void Scheduler::yield() {
     wait(0, kNoInput);
 }
 
-void Scheduler::hurry() {
-  if (output_ != Output::lingering) return;
-  output_ = Output::hurried;
-  Cpu::interrupt();
+void Scheduler::found_no_input() {
+  if (output_ == Output::lingering) {
+    output_ = Output::hurried;
+    Cpu::interrupt();
+  }
+  yield();
 }
 
 Time Scheduler::turn_deadline() const {

@@ -32,8 +32,10 @@ class Scheduler {
   // The same, once the guest's clock has reached `deadline` or there is an input of these InputKinds.
   // A standstill may change the deadline meanwhile.
   void wait(const int64_t& deadline, uint32_t inputs);
-  // The guest has looked for an input and found none, so no more output is likely to follow.
-  void hurry();
+  // The guest has looked for an input and found none, so no more output is likely to follow. If it must be
+  // held, that happens here, so look again afterwards: told "nothing", it would write more before it next
+  // looked.
+  void found_no_input();
   // The kernel has just let a thread run, whose limits now count too.
   void turn_begins();
   // The guest has exited.
