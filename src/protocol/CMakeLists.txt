@@ -44,6 +44,7 @@ keel_library(keel_protocol
     devices/used_numbers.cc
     devices/waiting_clients.cc
     flow/link.cc
+    flow/outputs_first.cc
     flow/path.cc
     flow/window.cc
     holder/accounts.cc

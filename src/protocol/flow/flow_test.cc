@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/flow/copy_budget.h"
+#include "protocol/flow/outputs_first.h"
 #include "protocol/flow/path.h"
 #include "protocol/flow/slack.h"
 
@@ -252,6 +253,15 @@ TEST_F(SharedPath, AVmGetsASecondEpochOnlyWhileOthersLeaveRoom) {
   EXPECT_LT(next.sender.share(now), path.window().epoch_bytes(now));
 }
 
+TEST_F(SharedPath, ASenderThatHurriesHasNoShareWhileAnAnswerIsOverdue) {
+  Path::Sender payer(path, [] {});
+  payer.sent(1, 2 * kLeastBytes, now);
+  EXPECT_GT(payer.share(now + 1ms), 0);
+  EXPECT_EQ(payer.share(now + 2 * kStoreQueue), 0);
+  payer.confirmed(1, now += 2 * kStoreQueue);
+  EXPECT_GT(payer.share(now), 0);
+}
+
 TEST_F(SharedPath, AnswersThatNeverComeKeepNobodyOutForLong) {
   Writer lost(*this, 1 * MiB);
   Writer other(*this, 1 * MiB);
@@ -294,6 +304,43 @@ TEST(Path, AnOutputThatPassesTheQueueDoesNotMakeASlowDiskLookFast) {
     bulk.confirmed(number, now += 16ms, 15900us);
   }
   EXPECT_NEAR(path.window().bytes_in(1ms) / 1024.0, 16, 1);
+}
+
+// A guest that cuts an epoch every 2 ms.
+class Payer : public testing::Test {
+ protected:
+  // Gives the share of the time in which bulk was held.
+  double run(Duration commit, int outputs_in_four) {
+    constexpr int kEpochs = 400;
+    int held = 0;
+    for (int epoch = 0; epoch < kEpochs; ++epoch) {
+      now += 2ms;
+      const bool has_output = epoch % 4 < outputs_in_four;
+      outputs.cut(has_output);
+      if (has_output) outputs.output_committed(now - commit, now);
+      held += outputs.holds_bulk(now) ? 1 : 0;
+    }
+    return static_cast<double>(held) / kEpochs;
+  }
+
+  OutputsFirst outputs;
+  Time now{};
+};
+
+TEST_F(Payer, LeavesGapsOnlyWhileItsOutputsAreLateAndNeverStarvesItsBulk) {
+  EXPECT_EQ(run(1ms, 4), 0);
+  EXPECT_EQ(outputs.cheap_epoch(), kLeastBytes);
+  EXPECT_NEAR(run(40ms, 4), 0.45, 0.06);
+  run(1ms, 4);
+  EXPECT_EQ(run(1ms, 4), 0);
+}
+
+TEST_F(Payer, TakesNoDistanceForAQueue) { EXPECT_EQ(run(80ms, 4), 0); }
+
+TEST_F(Payer, KeepsLargeEpochsIfFewHaveOutputs) {
+  run(1ms, 1);
+  EXPECT_EQ(run(40ms, 1), 0);
+  EXPECT_EQ(outputs.cheap_epoch(), kCheapEpoch);
 }
 
 TEST(CopyBudget, KeepsToItsRateAndSavesLittleUp) {

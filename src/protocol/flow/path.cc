@@ -19,11 +19,12 @@ bool Path::Sender::may_hurry(Time now) const {
   return served_ <= path_.level_ + kEpochsInFlight * path_.window_.epoch_bytes(now);
 }
 
-uint64_t Path::Sender::share(Time now) const {
-  if (waiting()) return 0;
+uint64_t Path::Sender::share(Time now, uint64_t cheap) const {
+  // One with many outputs seldom waits, since each takes along what was cut before it.
+  if (waiting() || path_.overdue(now)) return 0;
   const uint64_t window = path_.window_.bytes(now);
-  const uint64_t epoch = path_.window_.epoch_bytes(now);
-  return std::clamp(window - std::min(path_.bytes_ - bytes_, window), epoch / 2, 2 * epoch + kCheapEpoch / 2);
+  const uint64_t epoch = path_.window_.epoch_bytes(now, cheap);
+  return std::clamp(window - std::min(path_.bytes_ - bytes_, window), epoch / 2, 2 * epoch + cheap / 2);
 }
 
 void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now) {
@@ -95,9 +96,12 @@ Duration Path::delay(Time now) const {
 }
 
 // An overdue answer shows that the window is too large, long before it comes and says by how much.
+bool Path::overdue(Time now) const {
+  return bytes_ >= kLeastBytes && now - flights_.front().sent_at > window_.patience();
+}
+
 bool Path::has_room(Time now) const {
-  return bytes_ < kLeastBytes ||
-         (bytes_ + kLeastBytes < window_.bytes(now) && now - flights_.front().sent_at <= window_.patience());
+  return bytes_ < kLeastBytes || (bytes_ + kLeastBytes < window_.bytes(now) && !overdue(now));
 }
 
 void Path::observe(const Flight& flight, Time now, std::optional<Duration> stored) {

@@ -30,8 +30,8 @@ class Path {
     // least served, so outputs get no VM more than its share.
     bool may_hurry(Time now) const;
     // How much it should have under way. An output can pass other VMs' bytes, but must wait for all of its
-    // own, so that is a single epoch while others keep the path busy.
-    uint64_t share(Time now) const;
+    // own, so that is a single epoch while others keep the path busy. See Window::epoch_bytes for `cheap`.
+    uint64_t share(Time now, uint64_t cheap = kCheapEpoch) const;
     void sent(uint64_t number, uint64_t bytes, Time now);  // Numbers rise until `forget`.
     // All up to this number is durable. Other senders may get their turns inside the call.
     // `stored` is how long the receiver's store took over the last of it.
@@ -67,6 +67,8 @@ class Path {
   Duration delay(Time now) const;
   // How long these bytes would take, at the speed of the latest answer that showed one.
   Duration time_for(uint64_t bytes) const { return std::chrono::ceil<Duration>(each_byte_ * bytes); }
+  // What each sender could get through in this time, if it had to take turns with those that wait now.
+  uint64_t fair_bytes_in(Duration span) const { return window_.bytes_in(span) / (line_.size() + 1); }
   // Nothing at all has been confirmed for too long. A path that is only slow is not stalled.
   bool stalled(Time now) const { return owed_since_ && now - *owed_since_ > kStalled; }
 
@@ -80,6 +82,7 @@ class Path {
   };
   using Flights = std::list<Flight>;
 
+  bool overdue(Time now) const;
   bool has_room(Time now) const;
   void observe(const Flight& flight, Time now, std::optional<Duration> stored = {});
   Flights::iterator erase(Flights::iterator flight);

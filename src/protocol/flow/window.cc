@@ -57,7 +57,7 @@ void Window::observe(const Answer& answer, Time now) {
   const double in_time = static_cast<double>(answer.load) * std::min(to_ms(aim) / to_ms(took), kMostGrowth);
   // However many they are, the queue stays under twice the aim.
   double fits = in_time + std::min(static_cast<double>(answer.waiting * kQueueOfVm), in_time * 3 / 4);
-  const Duration quickest = round_trip() + quickest_sync_;
+  const Duration quickest = round_trip() + quickest_sync_.get();
   double step = std::clamp(to_ms(quickest) / to_ms(kSettling), kLeastStep, 1.0);
   const Duration late_for = queue_ && answer.stored ? now - queue_->since : Duration{};
   const bool jammed = late_for > wire_aim() + kSettling && queue_->least > 2 * wire_aim();
@@ -93,9 +93,7 @@ void Window::note_store(Duration stored, uint64_t load, Time now) {
   } else if (load < kCheapEpoch) {
     usual_sync_ = std::min(stored, kStoreQueue);
   }
-  const double faded = std::min(to_ms(now - std::exchange(synced_at_, now)) / to_ms(kQuickestFades), 1.0);
-  quickest_sync_ =
-      std::clamp<Duration>(std::chrono::ceil<Duration>(quickest_sync_ * (1 + faded)), 1us, stored + 1us);
+  quickest_sync_.note(stored, now);
 }
 
 Duration Window::wire_aim() const {
@@ -113,7 +111,7 @@ Duration Window::wire_aim_beside(Duration stored) const {
 }
 
 Duration Window::store_aim(Duration queue) const {
-  return std::min<Duration>(kSyncsInWrite * quickest_sync_ + queue, kMostDelay);
+  return std::min<Duration>(kSyncsInWrite * quickest_sync_.get() + queue, kMostDelay);
 }
 
 // What the path could take in the last burst says nothing about the next.
@@ -122,13 +120,13 @@ uint64_t Window::bytes(Time now) const {
   return std::min<uint64_t>(kFirstWindow * wire_aim() / kWireQueue, kFirstDistantWindow);
 }
 
-uint64_t Window::epoch_bytes(Time now) const {
-  const Duration quickest = round_trip() + quickest_sync_;
+uint64_t Window::epoch_bytes(Time now, uint64_t cheap) const {
+  const Duration quickest = round_trip() + quickest_sync_.get();
   const uint64_t by_speed =
       bytes_in(kEpochTime + quickest) + std::min(bytes_in(kWakeUps * wake_up_), kMostForWakeUps / 2);
   // A narrow link keeps the smallest epochs until several of them fit.
   const uint64_t by_size = std::max(bytes(now) / 2, 2 * kLeastBytes) - kLeastBytes;
-  return std::min(std::max<uint64_t>(by_speed, kCheapEpoch), by_size);
+  return std::min(std::max(by_speed, cheap), by_size);
 }
 
 uint64_t Window::bytes_in(Duration span) const {

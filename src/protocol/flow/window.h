@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "protocol/flow/constants.h"
+#include "protocol/flow/quickest.h"
 
 namespace keel::flow {
 
@@ -26,8 +26,9 @@ class Window {
   void observe(const Answer& answer, Time now);
 
   uint64_t bytes(Time now) const;
-  // The size of epoch that keeps the window full, with little for an output to wait behind.
-  uint64_t epoch_bytes(Time now) const;
+  // The size of epoch that keeps the window full, with little for an output to wait behind. Only a small
+  // window makes it less than `cheap`.
+  uint64_t epoch_bytes(Time now, uint64_t cheap = kCheapEpoch) const;
   uint64_t bytes_in(Duration span) const;  // At the speed of the latest answers.
   Duration patience() const { return wire_aim() + store_aim(kStoreQueue); }
   Duration distance() const { return distance_; }
@@ -52,9 +53,8 @@ class Window {
   Duration wake_up_{};                  // The recent mean.
   std::optional<Duration> round_trip_;  // With no queue.
   std::optional<Queue> queue_;
-  Duration quickest_sync_ = kMostDelay;
+  Quickest quickest_sync_;
   Duration usual_sync_ = kStoreQueue;  // What the store has lately needed with little under way.
-  Time synced_at_ = kLongAgo;
   // Sums over the latest answers, whose ratio is the speed.
   double loads_ = 0;
   double took_ms_ = 0;

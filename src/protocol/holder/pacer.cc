@@ -2,9 +2,31 @@
 
 namespace keel {
 
+void Pacer::cut(Haste haste) {
+  uncommitted_.push_back({haste, context_.now()});
+  outputs_first_.cut(haste == Haste::majority);
+}
+
 void Pacer::committed() {
   KEEL_ASSERT(!uncommitted_.empty());
+  const Cut& oldest = uncommitted_.front();
+  if (oldest.haste == Haste::majority) outputs_first_.output_committed(oldest.at, context_.now());
   uncommitted_.pop_front();
+}
+
+// Of a stand-in and the backup that it stands in for, only the one with the seat is needed, if that is well.
+bool Pacer::waits_for(const HostId& host) const {
+  const VmRecord& record = group_.record();
+  if (!record.goal.stand_in) return true;
+  const auto well = [&](const Member& member) { return group_.fitness(member.host) == Fitness::well; };
+  const auto members_well = static_cast<size_t>(std::ranges::count_if(record.members, well));
+  // A member that is both far behind and slow could not take over in time however long the guest waited.
+  if (group_.is_member(host))
+    return host != record.goal.stand_in->seat || group_.fitness(host) != Fitness::filling ||
+           members_well + 1 < record.members.size() || !group_.is_much_slower(host);
+  // A backup that has lost its seat for being slow must not hold back a guest that has just lost a member.
+  return host == record.goal.stand_in->seat ? 2 * members_well < kReplicas
+                                            : members_well < record.members.size();
 }
 
 Room Pacer::room() const {
@@ -20,28 +42,15 @@ Room Pacer::room() const {
   Room room{.epochs = free_places(uncommitted_.size()),
             .bytes = in_memory,
             .epoch_bytes = flow::kMostWindow / flow::kEpochsInFlight,
-            .output_epochs = free_places(uncommitted_.size() - std::ranges::count(uncommitted_, Haste::none)),
+            .output_epochs =
+                free_places(uncommitted_.size() - std::ranges::count(uncommitted_, Haste::none, &Cut::haste)),
             .output_bytes = in_memory};
-  // Of a stand-in and the backup that it stands in for, only the one with the seat is needed, if that is
-  // well.
-  const VmRecord& record = group_.record();
-  const auto well = [&](const Member& member) { return group_.fitness(member.host) == Fitness::well; };
-  const auto members_well = static_cast<size_t>(std::ranges::count_if(record.members, well));
-  const auto needed = [&](const HostId& host) {
-    if (!record.goal.stand_in) return true;
-    // A member that is both far behind and slow could not take over in time however long the guest waited.
-    if (group_.is_member(host))
-      return host != record.goal.stand_in->seat || group_.fitness(host) != Fitness::filling ||
-             members_well + 1 < record.members.size() || !group_.is_much_slower(host);
-    // A backup that has lost its seat for being slow must not hold back a guest that has just lost a member.
-    return host == record.goal.stand_in->seat ? 2 * members_well < kReplicas
-                                              : members_well < record.members.size();
-  };
   // A checkpoint that had to wait for its turn to commit would only stand ahead of the next output.
   boost::container::small_vector<uint64_t, 2 * kReplicas> shares(kReplicas / 2 + 1, 0);
   for (const auto& [host, follower] : group_.followers()) {
     const Feeder* feeder = follower.feeder.get();
-    const auto credit = feeder != nullptr && needed(host) ? feeder->credit() : std::nullopt;
+    const auto credit =
+        feeder != nullptr && waits_for(host) ? feeder->credit(outputs_first_.cheap_epoch()) : std::nullopt;
     if (!credit) continue;
     shares.push_back(credit->uncommitted_bytes);
     room.bytes = std::min(room.bytes, credit->bytes);
@@ -51,6 +60,7 @@ Room Pacer::room() const {
   std::ranges::sort(shares, std::greater());
   room.epoch_bytes = std::max(room.epoch_bytes, flow::kLeastBytes);
   room.bytes = std::min(room.bytes, left(std::max<uint64_t>(shares[kReplicas / 2], 1), group_.committed()));
+  if (outputs_first_.holds_bulk(context_.now())) room.bytes = std::min<int64_t>(room.bytes, 0);
   return room;
 }
 

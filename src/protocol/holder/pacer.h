@@ -1,6 +1,7 @@
 // Decides how far a guest may run ahead of its replicas.
 #pragma once
 
+#include "protocol/flow/outputs_first.h"
 #include "protocol/holder/group.h"
 
 namespace keel {
@@ -20,15 +21,23 @@ class Pacer {
   Pacer(const Context& context, const Replica& local, const Group& group)
       : context_(context), local_(local), group_(group) {}
 
-  void cut(Haste haste) { uncommitted_.push_back(haste); }  // The log has a new checkpoint.
+  void cut(Haste haste);  // The log has a new checkpoint.
   void committed();
   Room room() const;
 
  private:
+  struct Cut {
+    Haste haste;
+    Time at;
+  };
+
+  bool waits_for(const HostId& host) const;
+
   const Context& context_;
   const Replica& local_;
   const Group& group_;
-  std::deque<Haste> uncommitted_;
+  std::deque<Cut> uncommitted_;
+  flow::OutputsFirst outputs_first_;
 };
 
 }  // namespace keel

@@ -239,7 +239,7 @@ bool Feeder::slow() const {
   return slack_.lately_late(now) || lag(now) > flow::kLate;
 }
 
-std::optional<Feeder::Credit> Feeder::credit() const {
+std::optional<Feeder::Credit> Feeder::credit(uint64_t cheap_epoch) const {
   if (state() != State::following) return std::nullopt;
   // One that is too distant ever to be in time need only stay on the log.
   const uint64_t ahead =
@@ -252,10 +252,14 @@ std::optional<Feeder::Credit> Feeder::credit() const {
   if (lag(now) > kLongestHold + sender_.path().distance())
     for_outputs = std::min(for_outputs,
                            std::max(window().bytes_in(kLongestHold / flow::kOutputShare), flow::kLeastBytes));
-  const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
   // The last epoch that fits may overshoot, even with an overdraft, by less than the outputs' share.
-  return Credit{left, left + static_cast<int64_t>(for_outputs),
-                std::min(for_outputs / Pace::kOverdraft, window().epoch_bytes(now)), sender_.share(now)};
+  const uint64_t epoch = std::min(for_outputs / Pace::kOverdraft, window().epoch_bytes(now, cheap_epoch));
+  // The slack also shrinks when other VMs make the replica late. This one's outputs then still get their
+  // time.
+  const uint64_t in_their_time = sender_.path().fair_bytes_in(flow::kLate / flow::kOutputShare);
+  for_outputs = std::max(for_outputs, std::min(in_their_time, slack_.most() / (flow::kOutputShare - 1)));
+  const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
+  return Credit{left, left + static_cast<int64_t>(for_outputs), epoch, sender_.share(now, cheap_epoch)};
 }
 
 void Feeder::on(const Rejected& rejected) {

@@ -48,7 +48,8 @@ class Feeder {
   State state() const;
   bool slow() const;  // It lags, or has lately held the guest back.
   bool held_guest_lately() const { return feed_.context.now() - held_guest_at_ < flow::kStalled; }
-  std::optional<Credit> credit() const;  // Nothing if the guest does not wait for it.
+  // Nothing if the guest does not wait for it. See flow::Window::epoch_bytes for `cheap_epoch`.
+  std::optional<Credit> credit(uint64_t cheap_epoch = flow::kCheapEpoch) const;
   // It will need the checkpoints after this one.
   std::optional<CheckpointNumber> needs_after() const;
   // The age of the oldest checkpoint that it has not applied.
