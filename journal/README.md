@@ -30,6 +30,7 @@ one replaced. The [manual](../README.md) describes today's product.
 
 - [Flow control](decisions/replication/flow.md)
 - [Short queues, the overdraft and priority](decisions/replication/short-queues.md)
+- [Writers that also pay](decisions/replication/writers-that-pay.md)
 - [One pass, and stand-ins](decisions/replication/stand-ins.md)
 - [Catching a replica up](decisions/replication/catch-up.md)
 - [Changing members without stopping the VM](decisions/replication/membership.md)
@@ -83,6 +84,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [What an instruction and a block cost](decisions/cost/what-an-instruction-costs.md)
 - [What a quiet VM costs](decisions/cost/quiet-vms.md)
 - [Waking guests together](decisions/cost/waking-guests-together.md)
+- [What bounds steady, peak and national](decisions/cost/what-bounds-the-peak.md)
 - [The runner's share of an instruction](decisions/cost/runner-share.md)
 
 ### Running guests
