@@ -22,6 +22,8 @@ class Operator {
   void replace_backup(const std::string& vm, const HostId& with);
   void set_hosts(const std::string& vm, std::vector<HostId> hosts);
   void set_running(const std::string& vm, bool run);
+  // The latest start or stop has been answered, so no earlier one can still take effect.
+  bool has_set_running(const std::string& vm) const { return run_commands_.at(vm)->answered; }
   void restart(const std::string& vm);
   // With a program that crashes as it starts. No client may notice.
   void restart_in_vain(const std::string& vm);

@@ -103,9 +103,11 @@ class PacketTrial {
   }
 
   void expect_answers() {
-    for (const Duration end = sim_.now() + kRecoveryLimit; !sim_.failed(); operator_.revive(kVm)) {
-      if (world_.poll_until([this] { return vm().record().goal.run && world_.fully_protected(vm()); }, 1s))
-        break;
+    // A stop may still be on its way, and is over only when a later start has been answered.
+    const auto runs = [this] { return operator_.has_set_running(kVm) && world_.fully_protected(vm()); };
+    for (const Duration end = sim_.now() + kRecoveryLimit; !sim_.failed();) {
+      operator_.set_running(kVm, true);
+      if (world_.poll_until(runs, 1s)) break;
       if (sim_.now() > end) return sim_.fail("packets: the VM never recovered");
     }
     const std::map<uint16_t, Peer> before = peers_;

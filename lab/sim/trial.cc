@@ -545,12 +545,13 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(uint64_t seed, Tracer tracer) {
-  Verdict verdict = Trial(seed, Random(~seed), false, tracer).run();
+  const Tracer for_all = std::move(tracer);
+  Verdict verdict = Trial(seed, Random(~seed), false, for_all).run();
   for (const auto& [every, next] :
        {std::pair{kCyclesEvery, &run_trial_with_cycles}, {kPacketsEvery, &run_trial_with_packets}}) {
     if (!verdict.failure.empty() || seed % every != 0) continue;
     const Counters so_far = verdict.counters;
-    verdict = next(seed, tracer);
+    verdict = next(seed, for_all);
     verdict.counters.add(so_far);
   }
   return verdict;
