@@ -3,10 +3,12 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/uio.h>
 
 #include <cstring>
 
 #include "protocol/network/batch.h"
+#include "tunnel/bundle.h"
 
 namespace keel::tunnel {
 namespace {
@@ -45,7 +47,7 @@ Result<int> TunDevice::attach() const {
   if (device < 0) return fail(Errc::io, "/dev/net/tun: {}", std::strerror(errno));
   ifreq request{};
   name_.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
   if (::ioctl(device, TUNSETIFF, &request) == 0) return device;
   const int error = errno;
   ::close(device);
@@ -63,12 +65,15 @@ void TunDevice::lose(std::string_view why) {
 void TunDevice::read() {
   size_t size = 0;
   for (int count = 0; count < kPacketsPerTurn && size < kBytesPerTurn; ++count) {
-    const ssize_t got = ::read(device_->descriptor(), &buffer_[size + kRecordHead], kLargestRecord);
+    OffloadHeader unused;  // Linux has been offered no offloads, so each packet is whole.
+    const std::array<iovec, 2> parts{
+        {{&unused, sizeof unused}, {&buffer_[size + kRecordHead], kLargestRecord}}};
+    const ssize_t got = ::readv(device_->descriptor(), parts.data(), parts.size());
     if (got < 0 && errno != EAGAIN)
       return lose(errno == EBADFD ? "it has been deleted" : std::strerror(errno));
-    if (got <= 0) break;
-    network::write_record_head(&buffer_[size], got);
-    size += kRecordHead + got;
+    if (std::cmp_less_equal(got, sizeof unused)) break;
+    network::write_record_head(&buffer_[size], got - sizeof unused);
+    size += kRecordHead + got - sizeof unused;
   }
   device_->when_readable([this] { read(); });
   if (size > 0) on_packets_(std::string_view(buffer_).substr(0, size));
@@ -92,13 +97,15 @@ void TunDevice::write_turn() {
   if (next == queues_.end()) next = queues_.begin();
   last_served_ = next->first;
   Queue& queue = next->second;
-  for (int count = 0; count < kPacketsPerTurn && !queue.batches.empty(); ++count) {
+  size_t bytes = 0;
+  for (int count = 0; count < kPacketsPerTurn && bytes < kBytesPerTurn && !queue.batches.empty(); ++count) {
     Bytes& batch = queue.batches.front();
     std::string_view rest = batch.view();
-    const std::optional<std::string_view> packet = network::take_record(rest);
-    const size_t size = packet ? batch.size() - rest.size() : batch.size();
-    if (!packet || !device_ || ::write(device_->descriptor(), packet->data(), packet->size()) < 0)
+    const bool has_one = take_bundle(rest, bundle_);
+    const size_t size = has_one ? batch.size() - rest.size() : batch.size();
+    if (!has_one || !device_ || ::write(device_->descriptor(), bundle_.data(), bundle_.size()) < 0)
       dropped_bytes_ += size;
+    bytes += size;
     queue.bytes -= size;
     queued_bytes_ -= size;
     batch = batch.slice(size);

@@ -1,5 +1,5 @@
-// A host's TUN device, to which Linux routes the VMs' prefix. It costs a system call for each packet, so it
-// belongs on the edge's loop, and never on the core.
+// A host's TUN device, to which Linux routes the VMs' prefix. It costs a system call for nearly each packet,
+// so it belongs on the edge's loop, and never on the core.
 #pragma once
 
 #include <deque>
@@ -53,6 +53,7 @@ class TunDevice {
   std::optional<Socket> device_;
   std::string trouble_;
   std::string buffer_;
+  std::string bundle_;
   std::map<VmId, Queue> queues_;  // None is empty.
   size_t queued_bytes_ = 0;
   VmId last_served_;

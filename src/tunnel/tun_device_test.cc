@@ -4,7 +4,10 @@
 #include <gmock/gmock.h>
 #include <net/if.h>
 
+#include <fstream>
+
 #include "protocol/network/test_packets.h"
+#include "tunnel/bundle.h"
 #include "tunnel/test_peer.h"
 
 namespace keel::tunnel::test {
@@ -78,6 +81,57 @@ TEST(Tun, IsOpenedOnceItExistsAndAgainAfterItsDeletion) {
     }
     const TunDevice other(probe.context.get_executor(), "lo", {});
     EXPECT_THAT(other.trouble(), HasSubstr("not a TUN device"));
+  };
+  if (!in_own_network(test)) GTEST_SKIP() << kNotPermitted;
+}
+
+// Linux checks no sum of a bundle that it delivers itself, so these go on to a second device.
+TEST(Tun, RunsOfSegmentsGoAsBundlesAndAreCutIntoTheSameSegments) {
+  std::vector<std::string> sent;
+  uint32_t sequence = UINT32_MAX - 2000;
+  const auto add = [&](size_t size, uint8_t flags = tcp::kAck, uint16_t port = 1) {
+    const std::string payload(size, static_cast<char>(sent.size()));
+    sent.push_back(network::test::packet({kGuest, port}, at("10.8.0.1", 1), flags, payload, sequence));
+    sequence += size;
+  };
+  for (int count = 0; count < 70; ++count) add(1001);  // Too many for one.
+  add(500);
+  add(500), add(500, tcp::kAck | tcp::kPsh);
+  add(500), sequence += 7;
+  add(500);
+  add(600);
+  add(600, tcp::kAck, 2);
+  add(600, tcp::kAck | tcp::kFin, 2);
+  const Bytes all = batch(sent);
+  int bundles = 0;
+  std::string bundle;
+  for (std::string_view rest = all.view(); take_bundle(rest, bundle);) ++bundles;
+  EXPECT_EQ(bundles, 8);
+
+  const auto test = [&] {
+    make_tun(kName);
+    for (const char* command :
+         {"tuntap add keel-far mode tun", "link set keel-far up", "route add 10.8.0.1 dev keel-far"})
+      run_ip(command);
+    std::ofstream("/proc/sys/net/ipv4/ip_forward") << 1;
+    Probe probe;
+    std::vector<std::string> got;
+    const TunDevice far(probe.context.get_executor(), "keel-far", [&](std::string_view packets) {
+      while (const auto packet = network::take_record(packets)) {
+        if (network::read_departure(*packet)) got.emplace_back(*packet);
+      }
+    });
+    // Linux takes a moment to start a device's queue.
+    ASSERT_TRUE(run_until(probe.context, [&] {
+      probe.device.write(VmId{1}, batch({sent[0]}));
+      return !got.empty();
+    }));
+    probe.device.write(VmId{1}, all);
+    ASSERT_TRUE(
+        run_until(probe.context, [&] { return network::test::segment_of(got.back()).has(tcp::kFin); }));
+    ASSERT_GT(got.size(), sent.size());
+    for (size_t back = 1; back <= sent.size(); ++back)
+      EXPECT_TRUE(tcp::parse(got[got.size() - back]) == tcp::parse(sent[sent.size() - back])) << back;
   };
   if (!in_own_network(test)) GTEST_SKIP() << kNotPermitted;
 }
