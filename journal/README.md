@@ -109,6 +109,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [A TCP of our own](decisions/guests/our-own-tcp.md)
 - [Packets on the hosts, and tunnels](decisions/guests/packets-on-the-hosts.md)
 - [When a program with TCP connections ends](decisions/guests/ends-of-connections.md)
+- [The speed of a guest's connections](decisions/guests/speed-of-connections.md)
 
 ### Requests in, swaps and calls out
 

@@ -112,7 +112,7 @@ The hosts and the guest share a thread, a commit is a wait of 0.2 ms, and no che
 | A failover of 250 ms | 251 to 254 ms | 258 ms |
 
 A thousand connections that each send 64 KiB at the same instant overfill the queues: the guest had 39 to 471 timeouts in a run. The profile is flat.
-The TUN device needs no offloads for 200 MB/s, so it has none.
+That suggested that the TUN device needs no offloads for 200 MB/s, but [with a real VM it did](speed-of-connections.md).
 
 Eleven deliberate faults, from an early release to a missing reset, each failed a test. The fuzzers ran for 210,000 and 160,000 inputs, and found nothing.
 The tests' failovers lose packets but never set the guest back, which only the stack's own tests do.
