@@ -1,5 +1,6 @@
 """TCP connections by tunnels, and the commands for them. test_routed_connections.py has the TUN device."""
 
+import json
 import re
 import socket
 import subprocess
@@ -179,6 +180,33 @@ def test_an_address_is_one_vms_for_life_and_a_copy_gets_only_the_rules(cluster, 
     create(cluster, "second", "--address", "auto")
     cluster.keel("vm", "set", "copy", address="10.40.0.1")
     assert addresses(cluster) == {"copy": "10.40.0.1", "second": "10.40.0.2"}
+
+
+@pytest.mark.parametrize("goes_back_by", ["import", "recovery"])
+def test_a_vm_that_went_back_uses_no_later_rule_until_it_is_accepted(start_cluster, tmp_path, goes_back_by):
+    """It may have had that rule in the time that it has lost, and paid by it."""
+    cluster = start_cluster(hosts=5)
+    create_redis(cluster, "cache", tmp_path / "root", "--hosts", "h1,h2,h3")
+    if goes_back_by == "import":
+        cluster.keel("vm", "export", "cache", tmp_path / "export")
+        cluster.keel("vm", "delete", "cache")
+        cluster.keel("vm", "import", "cache", tmp_path / "export")
+        cluster.keel("vm", "start", "cache")
+    else:
+        cluster.dev("kill", "h1", "h2")
+        wait_for(lambda: json.loads(refusal(cluster.keel, "vm", "recover", "cache").output).get("plan"),
+                 "a plan")
+        cluster.recover("cache")
+    cluster.wait_until_protected("cache")
+
+    cluster.keel("vm", "set", "cache", listen=6379)
+    vm = cluster.wait_for_vm("cache", lambda vm: "accept cache --calls" in vm["reason"])
+    assert vm["state"] == "running"
+    assert "does not hear" in refusal(tunnel(cluster, "cache", 6379).__enter__).message
+    assert refusal(cluster.keel, "vm", "accept", "cache").code == 3
+    cluster.keel("vm", "accept", "cache", calls=True, beside_original=goes_back_by == "recovery")
+    with tunnel(cluster, "cache", 6379) as way:
+        assert ping(way.ports[6379]) == b"+PONG\r\n"
 
 
 def test_a_restore_brings_the_rules_and_the_address_back(start_cluster):

@@ -7,6 +7,7 @@
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/secrets.h"
 #include "protocol/devices/stream.h"
+#include "protocol/network/tcp_hold.h"
 #include "protocol/state/extension_kinds.h"
 #include "protocol/wire/reasons.h"
 
@@ -44,7 +45,7 @@ class Review : public std::enable_shared_from_this<Review> {
       halted_ = state.halted;
       is_drill_ = lineage::is_drill(state);
       only_heir_ = lineage::is_only_heir(state);
-      has_calls_ = call_hold::in(state);
+      has_calls_ = call_hold::in(state) || (tcp_hold::in(state) && !request_.copy.goal.network.empty());
       is_held_ = HeldCopy::is_held(state);
       for (const auto& [ticket, taken] : state.open)
         taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
@@ -134,8 +135,11 @@ class Review : public std::enable_shared_from_this<Review> {
                             .given_up = *hosts,
                             .taken_requests = taken_requests_};
       if (result.held) return done_(result);
-      amend([](const DeviceState&) { return std::vector<DeviceEvent>{call_hold::as_event(false)}; },
-            [this, result] { done_(result); });
+      amend(
+          [](const DeviceState&) {
+            return std::vector<DeviceEvent>{call_hold::as_event(false), tcp_hold::as_event(false)};
+          },
+          [this, result] { done_(result); });
     };
     find_given_up(node_, ports_, request_.copy, found);
   }
@@ -190,7 +194,8 @@ class Review : public std::enable_shared_from_this<Review> {
   void allow_for_later_calls() {
     const bool has_none = original_.no_calls_since == last_restart_ &&
                           original_.forced <= origin_.generation && other_copy_.empty();
-    has_calls_ = has_calls_ || (!has_none && !ports_.outlets.names_for_calls().empty());
+    has_calls_ =
+        has_calls_ || original_.has_rules || (!has_none && !ports_.outlets.names_for_calls().empty());
   }
 
   // Unless its holder says otherwise, the original may have been given any since the export.
@@ -422,7 +427,8 @@ class Review : public std::enable_shared_from_this<Review> {
     }
     const auto store = [&](const DeviceState& state) {
       std::vector<DeviceEvent> events = hold_events(state, origin_, result.risks, runs_alone(), reason);
-      if (may_run && has_calls_ && state.origin) events.emplace_back(call_hold::as_event(false));
+      if (may_run && has_calls_ && state.origin)
+        events.insert(events.end(), {call_hold::as_event(false), tcp_hold::as_event(false)});
       return events;
     };
     amend(store, [this, reason, result]() mutable {

@@ -130,6 +130,17 @@ The tests' failovers lose packets but never set the guest back, which only the s
 
 A floating address that came to another host after that started is known only to that host, so a primary elsewhere would let a rule reach it.
 
+## A copy from before its original had rules
+
+An independent test exported a VM, gave it a rule, let it pay, deleted it and imported the export. Nothing in the copy spoke of TCP, so it was not held, and paid again once it had the rule.
+
+| Option | Against it |
+|---|---|
+| Hold every copy, as a cluster with HTTP outlets does | Any cluster can have rules, so every restore would need an operator |
+| Hold copies in a cluster that has ever had a rule | The copy may go to a new cluster |
+| Mark the copy, and stop it when it gets a rule | A service that was restored long ago would stop |
+| Mark the copy, and ignore its rules until its calls are accepted | Built. It runs on meanwhile, and its status says why it has no connections |
+
 ## A tunnel's source
 
 Redis without a password serves only 127.0.0.1, so the simplest command, with no option for Redis, was refused through a tunnel.

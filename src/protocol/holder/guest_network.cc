@@ -1,6 +1,7 @@
 #include "protocol/holder/guest_network.h"
 
 #include "protocol/lineage/lineage.h"
+#include "protocol/network/tcp_hold.h"
 #include "protocol/program/http_guest.h"
 
 namespace keel {
@@ -40,7 +41,9 @@ network::Device::Hooks GuestNetwork::hooks() {
 const network::Rules& GuestNetwork::wanted_rules() const {
   static const network::Rules kNone;
   const network::Rules& rules = tenure_.record().goal.network;
-  return rules.empty() || tenure_.state().import.open || lineage::is_drill(tenure_.state()) ? kNone : rules;
+  const DeviceState& state = tenure_.state();
+  return rules.empty() || state.import.open || lineage::is_drill(state) || tcp_hold::in(state) ? kNone
+                                                                                               : rules;
 }
 
 bool GuestNetwork::refresh_basis() {
@@ -79,6 +82,14 @@ void GuestNetwork::add_pending(std::vector<PendingOutput>& all) const {
 }
 
 std::string GuestNetwork::trouble() const {
+  if (const VmRecord& record = tenure_.record();
+      !record.goal.network.empty() && tcp_hold::in(tenure_.state())) {
+    return fmt::format(
+        "it has no connections until `keel vm accept {} --calls`, since it was imported or recovered, and "
+        "could "
+        "repeat what it had sent",
+        record.name);
+  }
   if (basis_.rules.empty() || !guest_.last_vitals().lacks_tcp) return device_->trouble();
   return "its kernel was loaded without TCP, so it has no connections until it is restarted";
 }

@@ -3,6 +3,7 @@
 #include "protocol/holder/import.h"
 #include "protocol/holder/primary.h"
 #include "protocol/lineage/lineage.h"
+#include "protocol/network/tcp_hold.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
@@ -57,6 +58,8 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     open_devices();
     tenure_.debts.recall();
     calls_->resume_after_loss(true);
+    if (!call_hold::in(state()) && !lineage::is_drill(state()))
+      tenure_.journal.record(tcp_hold::as_event(true));
     if (lineage::is_drill(state())) tenure_.journal.record(call_hold::as_event(false));
     // Nobody has asked for the copy's program to be ended, and that would run it as soon as it was accepted.
     if (const auto restart = restart_in(state()); restart && restart->phase < RestartPhase::stopping)
