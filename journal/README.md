@@ -160,9 +160,11 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Revoking a certificate](decisions/operations/revocation.md)
 - [A folder of backups is marked, and the hosts can prove that it is theirs](decisions/operations/a-store-is-marked.md)
 - [Old hosts go, and their data stays](decisions/operations/old-hosts.md)
+- [Finding a payment, and one VM for each member bank](decisions/operations/a-fleet-for-one-person.md)
 
 ## Measurements
 
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [The baseline](measurements/baseline.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-of-0.6.0-cost.md)
 - [Past measurements](measurements/past-figures.md)
