@@ -79,7 +79,7 @@ On one machine etcd has 14 or 40 surviving clients, no distance between its memb
 4 ms apart, within 0.5 s, or at least as soon as 0.4.0 did? And does the site return without stand-ins? Fewer hosts would not show it, since the load on etcd grows with their number.
 
 ## What the second run showed
-[The manual](../../../docs/fleet.md#it-loses-a-site) has its times. **It does not answer the question under load.**
+Its 1,371 VMs were suspected after 0.16 s at the median, claimed after 0.44 s and resumed after 0.56 s, the last after 0.97 s. etcd's election took 0.26 s of that. **It does not answer the question under load.**
 
 - **The generator collapsed again,** 9 s before the freeze, and never recovered. The guess that the probes alone had caused the first collapse was wrong. Waits had been growing for over a second, and its machine then made
   6.4 million attempts to connect. Afterwards it could reach no host, while the bank's machine found all 4,000 VMs running and protected. Both collapses began about 27 s into the run, for no known reason.
