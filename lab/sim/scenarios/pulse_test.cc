@@ -115,6 +115,29 @@ TEST_F(Pulse, ARestartedReplicaAssumesTheLongestLease) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
+TEST_F(Pulse, AndHandsThatOnIfItRestartsAgain) {
+  claim_while_c_renews(touching(A) & touching(B));
+  pause(A, 300ms);
+  wait(kPromptly);
+  leave_a_only_beats();
+  const auto cut = drop(touching(A));
+  world.leases.cut_off.clear();
+  world.leases.rule = [](const HostId&, const Entry& proposed) {
+    return proposed.key == vm_key("vm") ? Fate::drop : Fate::pass;
+  };
+  for (int restart = 0; restart < 2; ++restart) {
+    C.crash();
+    C.start();
+    ASSERT_EQ(await(EventKind::host_ready), &C);
+    wait(3 * timing::kBeat);
+  }
+  world.leases.heal();
+  ASSERT_EQ(await(EventKind::fenced), &B);
+  EXPECT_EQ(running_on(), &A);
+  lift(cut);
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 // C's original stops extending A's lease when it promises. Its clone knows nothing of that.
 TEST_F(Pulse, AClonesBeatsDoNotExtendItsOriginalsGrant) {
   leave_a_only_beats();

@@ -65,7 +65,8 @@ void Group::update(const VmRecord& record) {
 }
 
 void Group::enlist(const HostId& host) {
-  const auto [follower, added] = followers_.try_emplace(host, Follower{.enlisted_at = context_.now()});
+  const auto [follower, added] =
+      followers_.try_emplace(host, Follower{.peer = &context_.peers[host], .enlisted_at = context_.now()});
   if (added) fence(host, follower->second);
 }
 
@@ -367,6 +368,16 @@ bool Group::fully_protected() const {
   return record_.members.size() == kReplicas &&
          std::ranges::all_of(record_.members, [&](const Member& member) {
            return follower(member) != nullptr && state_of(member.host) == ReplicaState::current;
+         });
+}
+
+// A lost site leaves every VM without one replica. They must not all get busy just as others fail over.
+bool Group::at_rest() const {
+  const CheckpointNumber last = log_.last().number;
+  return feed_.committed == last && !feed_.urgent && std::ranges::all_of(followers_, [&](const auto& named) {
+           const Follower& follower = named.second;
+           return (follower.feeder && follower.feeder->vote() && follower.feeder->applied() == last) ||
+                  context_.now() - follower.peer->heard_at > flow::kAbsent;
          });
 }
 

@@ -17,6 +17,7 @@ enum class Haste : uint8_t { none, majority, all };
 enum class Fitness : uint8_t { stalled, filling, slow, well };
 
 struct Follower {
+  const Peer* peer = nullptr;
   std::optional<Promise> promise;
   // Its host's newest life has been read since the claim. Any later one knows of this generation.
   bool life_known = false;
@@ -106,6 +107,7 @@ class Group {
   // leaves the other two well, so their fitness does not show that.
   bool is_much_slower(const HostId& host) const;
   bool fully_protected() const;
+  bool at_rest() const;  // A majority has applied all of the log, and the other hosts have fallen silent.
   // For a request that arrived then, and that this checkpoint's commit has just released.
   WaitStages stages_of(CheckpointNumber number, Time arrived) const;
   std::vector<FollowerStatus> describe() const;

@@ -23,14 +23,14 @@ void Group::take_lease(Follower& follower, Life life, Time asked_at, Terms terms
 
 void Group::extend_lease() {
   extended_at_ = context_.now();
-  for (auto& [host, follower] : followers_) follower.lease.extend(context_.peers[host].pulse);
+  for (auto& [host, follower] : followers_) follower.lease.extend(follower.peer->pulse);
 }
 
 void Group::add_renewals(std::map<HostId, Heartbeat>& heartbeats) const {
   const Time now = context_.now();
   for (const auto& [host, follower] : followers_) {
     Heartbeat& heartbeat = heartbeats[host];
-    if (follower.promise && context_.peers[host].deserves_renewal(now)) {
+    if (follower.promise && follower.peer->deserves_renewal(now)) {
       heartbeat.renewals.push_back({record_.id, follower.promise->route.replica, generation()});
     }
   }

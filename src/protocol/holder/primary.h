@@ -30,6 +30,9 @@ class Primary {
   void tick();
   // Releases what is committed, and starts, paces or stops the guest.
   void advance(bool handing_over);
+  // Enough of that for a guest with nothing to answer, between its holder's ticks. False if it is no such
+  // guest.
+  bool only_extend_lease();
   // No guest is running, and the log holds all that it did.
   bool at_rest() const;
   bool restarting() const { return lifecycle_.is_restarting(); }

@@ -24,7 +24,7 @@ constexpr Duration kOnTrial = kBorne + 500ms;
 constexpr uint64_t kLeastLoad = 768 * KiB;  // A second, in both directions together.
 // One large message on a narrow link is no load, and a load that has ended must soon stop being an excuse.
 constexpr Duration kLoadTakes = 100ms;
-constexpr Duration kLoadLasts = 150ms;
+constexpr Duration kLoadLasts = 100ms;
 
 }  // namespace
 
@@ -49,6 +49,9 @@ void Chart::examine(Time answered, Time now) {
   const bool late = answers_late(answered, now);
   if (!signs_) return;
   signs_->late = late;
+  // A narrow link lets beats through in clumps, so a very late one counts for several.
+  if (late && !signs_->loaded)
+    signs_->missed = std::max(signs_->missed, (now - answered - *usual_age_) / timing::kHeartbeat);
   if (late || signs_->missed > 0) irregular_at_ = now;
 }
 
@@ -86,7 +89,8 @@ Duration Chart::longest_lease(Time now) const {
 
 void LinkLoad::carried(uint64_t bytes, Time now) {
   const Duration worth = Duration(1s) * static_cast<int64_t>(bytes) / static_cast<int64_t>(kLeastLoad);
-  heavy_until_ = std::min(std::max(heavy_until_, now - kLoadTakes) + worth, now + kLoadLasts);
+  heavy_until_ = std::min(std::max(heavy_until_, now - kLoadTakes) + std::min(worth, kLoadTakes - 10ms),
+                          now + kLoadLasts);
 }
 
 }  // namespace keel

@@ -197,7 +197,10 @@ Duration Pulse::wanted(const Path& path, Time now) const {
   const Duration useful =
       std::max(path.record.present_need(now), path.longest_of_partners.value_or(timing::kLongestLease));
   const Duration for_path = std::min(path.record.length(policy_, now), useful);
-  return std::min(std::max(for_path, strain_.length(policy_, now)), timing::kLongestLease);
+  // While the daemon stands still its guests are paused, and need no lease beyond the time that it is given.
+  const Duration most = now - progress_at_ > timing::kStall ? std::max(hung_at_ - now, timing::kShortestLease)
+                                                            : timing::kLongestLease;
+  return std::min(std::max(for_path, strain_.length(policy_, now)), most);
 }
 
 void Pulse::note_partners(const Pairs& backups, Time now) {

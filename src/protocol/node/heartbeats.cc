@@ -43,7 +43,9 @@ Vm* Heartbeats::find(VmId id) const {
 // Only a holder that is not at rest is about to be ticked.
 void Heartbeats::extend_lease(Holder& holder) {
   holder.group().extend_lease();
-  if (holder.at_rest()) holder.has_lease() ? holder.advance() : holder.tick();
+  if (!holder.at_rest()) return;
+  if (!holder.has_lease()) return holder.tick();
+  if (holder.primary() == nullptr || !holder.primary()->only_extend_lease()) holder.advance();
 }
 
 bool Heartbeats::tick() {

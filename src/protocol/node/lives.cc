@@ -367,6 +367,8 @@ void Lives::begin() {
   ++introductions_;
   context_.trouble.clear();
   context_.earlier_grants_end = std::exchange(grants_end_, std::nullopt);
+  if (context_.earlier_grants_end)
+    context_.ports.pulse.answer_for_grants(*context_.earlier_grants_end - context_.now(), context_.now());
   hooks_.began(inherited_);
   context_.ports.evidence.write(context_.evidence());
   context_.ports.pulse.keep_evidence_in(&context_.ports.evidence);

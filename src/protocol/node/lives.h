@@ -24,8 +24,6 @@ class Lives {
 
   // The host does not vote (Context::trouble) until its life has begun.
   Lives(Context& context, const Recovered& recovered, Hooks hooks);
-  Lives(const Lives&) = delete;
-  ~Lives() { context_.ports.pulse.keep_evidence_in(nullptr); }
 
   void tick();
   void fail(const std::string& why);
