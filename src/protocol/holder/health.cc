@@ -59,6 +59,10 @@ OwnHealth own_health(Context& context, const Replica& local, const Group& group,
   const Goal& goal = group.record().goal;
   const Log& log = group.log();
   const Feeder* feeder = group.followers().at(self).feeder.get();
+  // A queue shows the disk's speed. If that is near the backups', it only has more to do than they have.
+  const bool is_only_busy = feeder != nullptr && feeder->vote() &&
+                            log.bytes_after(*feeder->vote()) >= flow::kLeastBytes &&
+                            !group.is_much_slower(self);
   OwnHealth own{
       .out_of_service = !context.trouble.empty() || !local.whole(),
       .cannot_run = primary != nullptr && primary->cannot_run(),
@@ -70,7 +74,7 @@ OwnHealth own_health(Context& context, const Replica& local, const Group& group,
       // queue at all.
       .disk_plainly_slower = context.disk_stalled() ||
                              (feeder != nullptr && feeder->held_guest_lately() && group.is_much_slower(self)),
-      .write_delay = write_delay(group, self, now),
+      .write_delay = is_only_busy ? Duration{} : write_delay(group, self, now),
       .write_wait = local.backlog(now),
       .commit_wait = primary != nullptr && group.committed() < log.last().number
                          ? now - log.pushed_at(group.committed() + 1)

@@ -14,6 +14,8 @@ constexpr Duration kSlowLink = 250ms;
 constexpr Duration kUnevenLink = 70ms;
 // On a link that takes seconds over one checkpoint, a sounding has its own turn, and can be quicker still.
 constexpr Duration kNarrowLink = 20ms;
+constexpr Duration kBeyondShared =
+    1s;  // A complaint that a backup has lately had too is borne this much longer.
 constexpr int kMuchNearer = 4;
 
 struct Rule {
@@ -219,10 +221,14 @@ std::optional<Complaints::Verdict> Complaints::judge(Complaint first, Complaint 
     const auto complaint = static_cast<Complaint>(index);
     const Rule& rule = kRules.at(index);
     std::optional<Spell>& spell = spells_.at(index);
+    if (is_shared(health, complaint)) {
+      spell = Spell{now + kBeyondShared};
+      continue;
+    }
     if (!suffers(health, complaint)) {
       if (!spell || lingers(health, complaint)) continue;
       if (!spell->respite_since) spell->respite_since = now;
-      if (now - *spell->respite_since >= rule.longest_respite || is_shared(health, complaint)) spell.reset();
+      if (now - *spell->respite_since >= rule.longest_respite) spell.reset();
       continue;
     }
     spell = Spell{spell ? spell->since + (now - spell->respite_since.value_or(now)) : now};

@@ -17,6 +17,8 @@ concept OneOf = (std::is_same_v<T, Types> || ...);
 
 // Nothing tells a host that its runner has been mended, so after this long it is given another VM to try.
 constexpr Duration kDistrustRunner = 30min;
+// In a tick. A link that carries much keeps soundings waiting, however few VMs fill it.
+constexpr uint64_t kCarriedAsOneFlow = 2 * KiB;
 constexpr size_t kWitnesses = 8;
 
 // If only its own hosts knew of a VM, and they were away while the lease store went back, the others would
@@ -172,6 +174,8 @@ void Node::Parts::tick() {
     path.tick(ticked_at_);
     if (const uint64_t bytes = path.take_confirmed(); host != context.self()) carried_ += bytes;
   }
+  if (carried_ >= flow::kCheapEpoch / 2)
+    context.bulk_flows = std::max<size_t>(context.bulk_flows, carried_ / kCarriedAsOneFlow);
   context.ports.pulse.note_carried(std::exchange(carried_, 0), ticked_at_);
   // A VM at rest needs only to take up its renewed lease, so it ticks once after each heartbeat.
   const bool all = std::exchange(just_beat_, heartbeats.tick());

@@ -236,7 +236,7 @@ void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<V
   if (!now || now->id != wanted.id) return;
   const bool mine = now->generation == wanted.generation && won(*now);
   // A claim can take seconds to land. If the holder has been heard meanwhile, it keeps the VM.
-  if (why == Reason::failover && context_.now() < replica_.granted_until() && !watchdog_.holder_ails()) {
+  if (why == Reason::failover && context_.now() < replica_.granted_until() && !watchdog_.holder_sick()) {
     replica_.note(EventKind::claim_lost, wanted.generation, "the holder was heard again");
     if (!mine) return;
     released_ = now->generation;

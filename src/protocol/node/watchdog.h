@@ -13,7 +13,6 @@ class Watchdog {
   bool holder_silent() const { return context_.now() >= deadline(); }
   // It is still heard, but the VM would do better with its backups.
   bool holder_sick() const { return sick_; }
-  bool holder_ails() const { return local_.grants().holders_condition() >= Condition::ailing; }
   bool at_ease(Time now) const {
     return !since_ && now < local_.granted_until() && local_.grants().holders_condition() != Condition::sick;
   }
