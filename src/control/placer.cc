@@ -186,7 +186,8 @@ std::vector<Spare> Placer::choose_spares(const VmRecord& vm, const std::function
     };
     // One in the same domain is lost with it. The hash spreads a host's replicas over its neighbours.
     const auto cost = [&](const Host& host) {
-      return std::tuple(site_cost(host, layout, others).first, host.domain == seat->domain,
+      const bool has_just_failed = vm.goal.stand_in && vm.goal.stand_in->seat == host.name();
+      return std::tuple(site_cost(host, layout, others).first, has_just_failed, host.domain == seat->domain,
                         host.rack == seat->rack,
                         !host.has_memory_to_back(layout.sizes, others.front()->domain),
                         overreach(host, others), hash64(host.name().value, vm.id.value));

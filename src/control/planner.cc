@@ -192,6 +192,7 @@ class Planner::Look {
     change(vm, std::move(goal), fmt::format("keeping {}: {} is away", stand_in, lost->host));
     VmRecord kept = *vm;
     kept.goal = plan_.changes.back().goal;
+    kept.goal.stand_in = vm->goal.stand_in;  // The host that it stood in for would make a poor spare.
     if (memory_.stand_ins_)
       plan_.changes.back().goal.spares = placer_.choose_spares(kept, [](const HostId&) { return false; });
     return true;

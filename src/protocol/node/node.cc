@@ -40,7 +40,9 @@ void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& cha
   }
   auto goal = change(seen).and_then(checked);
   if (!goal) return done(pass_on(goal));
+  const std::vector<Spare> spares = goal->spares;
   goal->set_hosts(std::exchange(goal->hosts, seen.goal.hosts));
+  if (spares != seen.goal.spares) goal->spares = spares;  // They were chosen for the new hosts.
   // Only a claim clears a move, and a holder has no need to claim.
   if (goal->primary == seen.holder) goal->primary.reset();
   if (!goal->primary || goal->stopover == goal->primary) goal->stopover.reset();
