@@ -44,6 +44,7 @@ one replaced. The [manual](../README.md) describes today's product.
 ### Failover and placement
 
 - [Noticing a dead host](decisions/failover/detection.md)
+- [Back within a second from partial failures](decisions/failover/partial-failures.md)
 - [Back in half a second after a site's loss](decisions/failover/half-a-second.md)
 - [A spare relieves a takeover, and one table of reasons to leave](decisions/failover/relief-and-succession.md)
 - [The tail of the three seconds](decisions/failover/the-tail-of-the-three-seconds.md)

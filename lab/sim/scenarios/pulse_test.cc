@@ -115,29 +115,6 @@ TEST_F(Pulse, ARestartedReplicaAssumesTheLongestLease) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
-TEST_F(Pulse, AndHandsThatOnIfItRestartsAgain) {
-  claim_while_c_renews(touching(A) & touching(B));
-  pause(A, 300ms);
-  wait(kPromptly);
-  leave_a_only_beats();
-  const auto cut = drop(touching(A));
-  world.leases.cut_off.clear();
-  world.leases.rule = [](const HostId&, const Entry& proposed) {
-    return proposed.key == vm_key("vm") ? Fate::drop : Fate::pass;
-  };
-  for (int restart = 0; restart < 2; ++restart) {
-    C.crash();
-    C.start();
-    ASSERT_EQ(await(EventKind::host_ready), &C);
-    wait(3 * timing::kBeat);
-  }
-  world.leases.heal();
-  ASSERT_EQ(await(EventKind::fenced), &B);
-  EXPECT_EQ(running_on(), &A);
-  lift(cut);
-  EXPECT_TRUE(answered(settle({&B}), kPromised));
-}
-
 // C's original stops extending A's lease when it promises. Its clone knows nothing of that.
 TEST_F(Pulse, AClonesBeatsDoNotExtendItsOriginalsGrant) {
   leave_a_only_beats();
@@ -158,6 +135,24 @@ TEST_F(Pulse, AClonesBeatsDoNotExtendItsOriginalsGrant) {
   lift(cut);
   wait(timing::kLease);
   EXPECT_NE(running_on(), &A);
+}
+
+// The audit fails if C's last life knows less of the grant than its first did.
+TEST_F(Pulse, ALongGrantOutlastsTwoRestartsOfItsGiver) {
+  lengthen_leases_of(A);
+  const auto has_lost_a = [this] { return count(EventKind::suspected, &B) > 0; };
+  drop(touching(A) & touching(B));
+  ASSERT_TRUE(within(kPromised, has_lost_a));
+  drop(touching(A));
+  for (int restart = 0; restart < 2; ++restart) {
+    C.crash();
+    C.start();
+    ASSERT_EQ(await(EventKind::host_ready), &C);
+    wait(3 * timing::kBeat);
+  }
+  ASSERT_NE(await(EventKind::settled), nullptr);
+  EXPECT_EQ(running_on(), &A);
+  EXPECT_TRUE(answered(settle({&C}), kPromised));
 }
 
 TEST_F(Pulse, AStallLengthensTheLeaseForAWhile) {

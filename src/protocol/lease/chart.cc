@@ -29,7 +29,7 @@ constexpr Duration kLoadLasts = 100ms;
 }  // namespace
 
 void Chart::heard(const Beat& beat, Time now) {
-  Signs& signs = signs_ ? *signs_ : signs_.emplace();
+  Signs& signs = signs_ ? *signs_ : signs_.emplace(Signs{});
   const Duration gap = beat.sent_at - std::exchange(sent_at_, beat.sent_at);
   if (gap > kMissedBeat) signs.missed += 1 + (gap - kMissedBeat) / timing::kBeat;
   // Nothing is known of what came before an absence, so the first beat after it is no one's fault.

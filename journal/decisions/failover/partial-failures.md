@@ -1,0 +1,51 @@
+# Back within a second from partial failures
+
+## The problem
+A clean crash cost 0.25 s, but a host that half worked silenced its VMs for 1 to 2.7 s. `PartialFailure` in the simulator reproduced all but the crawling disk.
+The holder judged its own links, so it had to learn its backups' health through the bad link, and invite them through it too. Meanwhile it asked for ever longer leases, and got them.
+
+## Who judges
+| Option | Why not, or why |
+|---|---|
+| Lower the holder's bars and waits | Three trips through a queue of a second remain. Not built |
+| Backups refuse a sick host every lease | The pulse is for all VMs between two hosts, so one whose other backup is dead would pause for good. Not built |
+| Backups chart each host's beats, cap its leases for 0.8 s, and fail over each VM that can go (in use) | The decision needs nothing from the sick host. The guest runs until it is fenced, so a claim that fails costs nothing |
+
+Beats tell a sick host from a busy one, since their thread is punctual under load. Backups now beat to each other too, so that each has a second host to compare with.
+The holder's own judgement stays for what beats cannot show: large packets that vanish, and a link that has been slow for long. It was meant to be deleted, and was not.
+
+## Figures
+The slowest answer in ms over three seeds, and `silence_s` of `partial-failures.toml` in three runs on 12 cores of a shared machine. The three runs are of successive versions, **all before the last column's changes.**
+
+| Fault | Simulated, before | After | Real processes, s | Changed since |
+|---|---|---|---|---|
+| A link of 2 Mbit/s | 1,937 to 2,252 | 677 to 816 | 0.20, 1.13, 1.61 | One large message no longer passes for load; a very late beat counts for several |
+| 40% loss | 988 to 1,396 | 648 to 671 | 1.17, 0.82, 0.71 | |
+| A daemon that runs 4 ms in 100 | It kept its VMs | 282 to 294 | 0.73, 0.97, 0.68 | A heartbeat that overtakes the beat is capped too |
+| A crawling disk | 27 to 33 | The same | 0.04, 0.02, 0.03 | The reported 1.2 s was not reproduced |
+| A hung main thread | 981 to 996 | 821 to 842 | 1.00, 1.00, 1.01 | It asks for no lease beyond its 0.8 s |
+| It cannot receive | 1,592 to 1,619 | 593 to 624 | 0.63, 0.64, 0.67 | |
+| A crash just after a backup's start | 992 to 1,381 | 842 to 857 | 0.85, 0.87, 0.92 | |
+| A crash, and an heir restarts | 1,952 to 1,993 | 741 to 752 | 0.87, 0.89, 1.01 | |
+| A crash, with 50 ms on each of etcd's links | 935 to 1,108 | 492 to 508 | 2.48, 4.2, 4.2 | **Missed** |
+
+Each gain has one cause: the chart for the first three and the sixth, the end of beats for the hang, a young lease of 0.8 s with the evidence of grants for the next two, and lives read in the claim for the last.
+The first real run was before that change. In the other two no claim came until the delay ended. The one whose logs were kept had lost its etcd leader: the members were 200 ms apart, and their election timeout is 150 ms.
+The workload keeps that fault, and so fails its limit. systemd waits 1 s before it restarts a daemon, which the bench does not.
+
+## Wrong guesses
+- Loss was to be found in 0.3 s, and took 1 s. What TCP sent between its stalls passed for load, and wiped the blame. Load now excuses only lateness.
+- With UDP blocked one way, a host looked deaf, and 8 of 2,000 seeds moved its VMs. Its beats now say that its heartbeats are answered.
+- A claimant was not to stand back for a holder that merely ailed. But the beats that follow any jam look like that.
+- Quicker failovers exposed a fault in the calls' clock: a new holder took a reading from its earlier turn for a fresh one, and put a call in doubt needlessly.
+
+## A mass failover
+On 198 machines a claim took 0.3 s even with no election, and the fence 0.2 s more. In front of them in etcd were up to four notes of lone commits from every host, and from 0.65 s a thousand stand-ins.
+So the claim now reads the lives in its own transaction, and the rest waits when several hosts fall silent together. Neither was timed by itself.
+
+`site-4000.toml` at a quarter of its size filled 8.2 of 12 cores before any fault, and its outage was 1.4 s. The failover itself took about 5 ms of processor time for each VM, mostly for the first pages of its memory.
+The main thread had 42% of the samples at rest, much of it for a whole `advance` of each idle VM fifty times a second. With a backup down, every VM had whole ticks at that rate too. Both now come ten times a second.
+
+## Scarce processors
+`mixed-day.toml` on 12 cores had outages of 1.08 and 1.02 s, and backlogs of 2.5 and 1.6 s. Two more runs shared those cores with a full build, and were cut off after 100 s, one with 21,000 instructions open.
+The outage of 7 s that had been seen once was not reproduced, and its cause is still not known.
