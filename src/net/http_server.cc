@@ -7,6 +7,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "net/handshake_ration.h"
 #include "net/http_session.h"
 #include "net/tcp.h"
 #include "net/timer.h"
@@ -28,21 +29,24 @@ class Sessions {
 
   // These two are for the listener's thread. The lowest in rank takes the next connection.
   std::pair<size_t, size_t> rank() const { return {held_, last_taken_}; }
-  void take(std::unique_ptr<Socket> socket, size_t serial) {
+  void take(std::unique_ptr<Socket> socket, std::shared_ptr<void> share, size_t serial) {
     ++held_;
     last_taken_ = serial;
     socket->detach();
-    boost::asio::dispatch(
-        executor_, [admit = admit_, socket = std::move(socket)]() mutable { admit(std::move(socket)); });
+    boost::asio::dispatch(executor_,
+                          [admit = admit_, socket = std::move(socket), share = std::move(share)]() mutable {
+                            admit(std::move(socket), share);
+                          });
   }
 
  private:
-  void admit(std::unique_ptr<Socket> socket) {
+  void admit(std::unique_ptr<Socket> socket, const std::shared_ptr<void>& share) {
     if (sessions_.size() >= options_.max_connections && !close_longest_idle()) return void(--held_);
     socket->attach(executor_);
     const uint64_t id = ++last_id_;
+    // The session keeps this callback, and so the share.
     sessions_.try_emplace(id, executor_, tls_, std::move(socket), options_, commons_,
-                          [this, id] { held_ -= sessions_.erase(id); });
+                          [this, id, share] { held_ -= sessions_.erase(id); });
   }
 
   bool close_longest_idle() {
@@ -75,8 +79,7 @@ class Sessions {
   size_t last_taken_ = 0;
   Timer sweeper_;
   Lifetime lifetime_;
-  const std::function<void(std::unique_ptr<Socket>)> admit_ =
-      lifetime_.guard([this](std::unique_ptr<Socket> socket) { admit(std::move(socket)); });
+  const HandshakeRation::Admit admit_ = lifetime_.guard(std::bind_front(&Sessions::admit, this));
 };
 
 class Server final : public HttpServer {
@@ -100,9 +103,11 @@ class Server final : public HttpServer {
 
   Result<> listen(const Executor& executor, const Address& address) {
     // So none reaches its share of the limit before all have.
-    const auto deal = [this](auto socket) {
-      std::ranges::min_element(loops_, {}, &Sessions::rank)->take(std::move(socket), ++accepted_);
-    };
+    ration_.emplace(executor, [this](auto socket, auto share) {
+      std::ranges::min_element(loops_, {}, &Sessions::rank)
+          ->take(std::move(socket), std::move(share), ++accepted_);
+    });
+    const auto deal = [this](auto socket) { ration_->take(std::move(socket)); };
     return Listener::start(executor, address, deal).map([this](auto made) { listener_ = std::move(made); });
   }
 
@@ -111,6 +116,7 @@ class Server final : public HttpServer {
  private:
   std::deque<Sessions> loops_;
   size_t accepted_ = 0;
+  std::optional<HandshakeRation> ration_;
   std::unique_ptr<Listener> listener_;
   Lifetime lifetime_;
 };
