@@ -44,6 +44,11 @@ auto library_fields(const Http2Head& head) {
 
 }  // namespace
 
+std::string_view without_blanks(std::string_view value) {
+  value.remove_prefix(std::min(value.size(), value.find_first_not_of(" \t")));
+  return value.substr(0, value.find_last_not_of(" \t") + 1);
+}
+
 void make_printable(std::string& value) {
   std::ranges::replace_if(
       value, [](unsigned char c) { return c < ' ' || c == 0x7f; }, ' ');
@@ -70,7 +75,8 @@ struct Http2Callbacks {
 
   static int on_field(nghttp2_session*, const nghttp2_frame* frame, const uint8_t* name, size_t name_size,
                       const uint8_t* value, size_t value_size, uint8_t, void* user) {
-    link_of(user).owner_.on_field(frame->hd.stream_id, text_of(name, name_size), text_of(value, value_size));
+    link_of(user).owner_.on_field(frame->hd.stream_id, text_of(name, name_size),
+                                  without_blanks(text_of(value, value_size)));
     return 0;
   }
 

@@ -17,6 +17,8 @@ using Http2Id = int32_t;  // Of a stream.
 // Names may be in either case, and the pseudo-fields come first.
 using Http2Head = std::vector<std::pair<std::string_view, std::string_view>>;
 
+// Those around a value are no part of it in HTTP/1.1, and a key must be the same in both versions.
+std::string_view without_blanks(std::string_view value);
 // Control characters become spaces, as they do in HTTP/1.1.
 void make_printable(std::string& value);
 // A name as HTTP/1.1's senders write it, for programs that compare names exactly.

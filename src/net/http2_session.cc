@@ -26,9 +26,7 @@ void add_fields_of(std::string_view lines, Http2Head& head) {
     const std::string_view line = lines.substr(0, lines.find(kLineEnd));
     lines.remove_prefix(line.size() + kLineEnd.size());
     const size_t colon = line.find(':');
-    std::string_view value = line.substr(colon + 1);
-    value.remove_prefix(std::min(value.size(), value.find_first_not_of(" \t")));
-    head.emplace_back(line.substr(0, colon), value.substr(0, value.find_last_not_of(" \t") + 1));
+    head.emplace_back(line.substr(0, colon), without_blanks(line.substr(colon + 1)));
   }
 }
 

@@ -74,6 +74,12 @@ TEST_F(Http2, DeliversTheDecodedRequestAndItsCaller) {
   EXPECT_EQ(seen[0].caller.name, "admin");
 }
 
+TEST_F(Http2, BlanksAroundAValueAreNoPartOfIt) {
+  handler = [](const HttpRespond& respond) { respond({.headers = {{"x-note", " a b "}}}); };
+  EXPECT_EQ(call({.headers = {{"idempotency-key", "  k "}}}).value().headers.at("x-note"), "a b");
+  EXPECT_EQ(seen.at(0).headers.at("idempotency-key"), "k");
+}
+
 TEST_F(Http2, CarriesManyBodiesOfEverySizeAtOnce) {
   for (size_t i = 0; i < 300; ++i) {
     std::string body(i * i * 9, 0);
