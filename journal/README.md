@@ -81,6 +81,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [One thread while a host is quiet](decisions/cost/one-thread-while-quiet.md)
 - [A poller for the loops, and other trims](decisions/cost/a-poller-for-the-loops.md)
 - [Which thread speaks HTTP](decisions/cost/http-thread.md)
+- [Many requests on one connection](decisions/cost/http2.md)
+- [What the ordinary route costs](decisions/cost/the-ordinary-route.md)
 - [What a checkpoint costs in CPU](decisions/cost/cpu-per-checkpoint.md)
 - [What an instruction and a block cost](decisions/cost/what-an-instruction-costs.md)
 - [What a quiet VM costs](decisions/cost/quiet-vms.md)

@@ -1,0 +1,50 @@
+# What the ordinary route costs
+
+The bench drove only the inbox and swaps. Users come through the gateway with keys, to an HTTP service, which pays by keyed HTTPS calls.
+A workload's class can now do the same. Its guest is a plain server on epoll, which reads, parses and builds each message once.
+Its clients go to all hosts in turn, so five requests in six are passed on. The bank keeps a digest of each payment, and the five checks apply.
+
+The goal is a p99 of 20 ms, at 25,000 small instructions a second and at 10,000 of 10 KB. **Both are missed.**
+
+## Where it goes
+
+A profile of gateway.toml at 6,000 to 7,500 a second, on 12 shared cores, before the changes below:
+
+| Threads | Share of hosts' CPU | Of that |
+|---|---|---|
+| The core | 29% | Calls about a fifth; the router, the inbox and the gateway's courier a tenth to a sixth each; the tick 6% |
+| Store, log and sweeper | 21% | |
+| Between hosts | 17% | |
+| Runners | 15% | |
+| The gateway | 11% | |
+
+An instruction took 1.65 checkpoints. Before packing for the wire, those had about 22 KB of the guest's memory and disk, 4.5 KB of journal and 0.6 KB of tables.
+At 10 KB they had about 85 KB of the guest's. The journal, which was the suspect, has one copy of a message. The guest had about eight, of which the kernel made four.
+
+## Three changes
+
+1. **No round trip for a request's age.** The receiver of a forwarded request with a key asked its sender how old it was, since a link can hold it while
+   its key expires. A request now names the latest such question that its sender had had. The receiver knows when it asked that, which bounds the time on the link.
+   It waits for an answer only if the bound is over 500 ms. Skipping the question while no key has expired was rejected: that helps only on a VM's first day, as in a benchmark.
+2. **The kernel wipes its copies of a message** once they are read, so they differ from the last checkpoint no more. Wiping in `free` was rejected:
+   it would touch pages that were only reserved, and those of cold blocks.
+3. **Calls and extensions are found by hash.** A call is put about four times, among a thousand settled ones.
+
+They were timed only together, alternately with the commit before them, for 5 s on a virtual machine of 32 cores whose host had other tenants:
+
+| Workload | Before: p50; p99, ms | After | KB between hosts for each |
+|---|---|---|---|
+| gateway | 1,741; 4,081 and 103; 4,092 and 1,416; 4,270 | 99; 3,782 and 455; 2,861 and 304; 5,223 | 15 to 17; 14 to 16 |
+| gateway-10k | 150; 2,344 and 16; 123 and 40; 110 | 10; 23 and 29; 166 and 18; 47 | 56 to 72; 61 to 65 |
+| gateway-100k, one run | 23; 479 | 7; 14 | 1,173; 1,126 |
+
+The host took most from the first of the earlier runs, which has the only figure for 100 KB. So the gain is small beside the noise, and wiping saved far fewer bytes than the count of copies promised.
+At 10 KB that is probably because LZ4 had already folded the copies within a checkpoint.
+
+## What bounds it
+
+- **The busiest host's core thread,** which ran for 82 to 87% of the time while the cluster decided 18,000 to 22,000 a second. It is spread thinly, over many small trees.
+  The route to 25,000 is to take the courier and the text of calls off that thread, or to split it.
+- **All the CPU.** Hosts took 20 cores, or about 1 ms for each instruction, where the inbox and swaps take 0.4.
+- **Copies of large messages.** A message must cross three links: one to the primary, and two in the journal. It crosses six times at 10 KB, and eleven at 100 KB,
+  where copies lie beyond LZ4's window. The program's own buffers are three of the copies, each sent twice. A patch that says "these bytes are at that place in this checkpoint" would remove them.
