@@ -63,9 +63,9 @@ std::string capitalized(std::string name) {
 
 HttpFields joined(HttpFieldList fields) {
   HttpFields all;
-  for (auto& [name, value] : fields) {
-    std::string& field = all[std::move(name)];
-    field = field.empty() ? std::move(value) : fmt::format("{}, {}", field, value);
+  for (auto& field : fields) {
+    std::string& value = all[std::move(field.first)];
+    value = value.empty() ? std::move(field.second) : fmt::format("{}, {}", value, field.second);
   }
   return all;
 }
