@@ -187,6 +187,20 @@ TEST_F(Tunnel, EvenIfTheGuestHasForgottenTheConnectionSince) {
   EXPECT_TRUE(peer.read(MiB) == text + "<end>");
 }
 
+TEST_F(Tunnel, AndAllThatWasAcknowledgedBeforeAReset) {
+  Command command(as_operator(), {kEcho});
+  const Peer peer = command.connect(kEcho);
+  const std::string text(400 * KiB, 'x');
+  ASSERT_TRUE(peer.write(text));
+  ASSERT_TRUE(eventually([&] {
+    return cluster_.with_guest([&](Guest& guest) { return guest.acknowledged_bytes() == text.size(); });
+  }));
+  cluster_.with_guest([](Guest& guest) { guest.abort_all(); });
+  ASSERT_TRUE(eventually([&] { return cluster_.open_connections() == 0; }));
+  ASSERT_TRUE(echoes(command.connect(kEcho)));  // So the reset has come.
+  EXPECT_TRUE(peer.read(MiB) == text + "<reset>");
+}
+
 TEST_F(Tunnel, AnAbortIsAResetAtTheOtherEnd) {
   Command command(as_operator(), {kAborts, kClosed, kEcho});
   const Peer aborted = command.connect(kAborts);

@@ -1,11 +1,19 @@
 #include "tunnel/splice.h"
 
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
 namespace keel::tunnel {
 namespace {
+
+constexpr Duration kLookEvery = 20ms;
+// A peer that reads only once it has written all would otherwise wait for ever.
+constexpr Duration kPatience = 2min;
 
 void set_linger(const Socket& socket, linger value) {
   ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &value, sizeof value);
@@ -45,7 +53,7 @@ bool Splice::work() {
   is_stirred_ = false;
   if (to_local_ == Flow::open) to_local_ = write_local();
   if (to_local_ == Flow::broken) return false;
-  if (connection_->failure()) return connection_->peer_finished() && outlast_failure();
+  if (connection_->failure()) return outlast_failure();
   if (from_local_ == Flow::open) from_local_ = read_local();
   if (from_local_ == Flow::broken) return false;
   if (from_local_ == Flow::open || to_local_ == Flow::open) return true;
@@ -55,13 +63,27 @@ bool Splice::work() {
   return false;
 }
 
-// The guest had ended its side in order, as a restart does before it forgets the connection. So a slow reader
-// still gets every byte and the end. Linux resets the socket if its program has written more, or does so
-// later.
+// The guest counts what the tunnel has acknowledged as delivered, so that goes to the local peer's kernel
+// before any reset does. If the guest had ended its side in order, as a restart does, the end is a clean one.
+// Linux still resets the socket if its program has written more.
 bool Splice::outlast_failure() {
-  if (to_local_ == Flow::open) return true;
-  set_linger(*socket_, {});
-  return false;
+  if (to_local_ == Flow::ended) {
+    set_linger(*socket_, {});
+    return false;
+  }
+  int unacknowledged = 0;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::ioctl(socket_->descriptor(), SIOCOUTQ, &unacknowledged);
+  ::getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const size_t left = unwritten_.size() - written_ + unacknowledged;
+  if (left == 0 || info.tcpi_state == TCP_CLOSE) return false;
+
+  const Time now = steady_now();
+  if (!last_bytes_) last_bytes_.emplace(socket_->executor());
+  if (std::exchange(last_bytes_->left, left) != left) last_bytes_->moved_at = now;
+  last_bytes_->timer.after(kLookEvery, [this] { stir(); });  // An acknowledgement wakes nobody.
+  return now - last_bytes_->moved_at < kPatience;
 }
 
 Splice::Flow Splice::write_local() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "net/socket.h"
+#include "net/timer.h"
 #include "tcp/connection.h"
 
 namespace keel::tunnel {
@@ -33,6 +34,15 @@ class Splice final : public tcp::User {
 
   bool take(std::string_view bytes) override;
   void changed() override { stir(); }
+  // Those that are still on their way to the local peer when the connection has failed.
+  struct LastBytes {
+    explicit LastBytes(const Executor& executor) : timer(executor) {}
+
+    size_t left = 0;
+    Time moved_at;
+    Timer timer;
+  };
+
   void stir();
   Flow read_local();
   bool outlast_failure();
@@ -50,6 +60,7 @@ class Splice final : public tcp::User {
   bool awaits_readable_ = false;
   bool awaits_writable_ = false;
   bool is_stirred_ = false;
+  std::optional<LastBytes> last_bytes_;
 };
 
 }  // namespace keel::tunnel

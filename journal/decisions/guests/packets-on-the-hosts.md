@@ -178,4 +178,7 @@ In the run at a load of 150, moves took 0.11 s and up to 0.20 s, and requests wa
 
 The tunnel's route goes by the record that the host already has. A read of the lease store would wait for an election whenever its leader had died with the tunnel's host.
 
+A relay used to drop what it had acknowledged when the guest then reset the connection. A program that exited with `SO_LINGER` at 0 so lost 395,060 of 400,000 bytes, and its end counted as clean.
+The relay now waits until the local peer's kernel has them.
+
 A killed `keel connect` can lose megabytes that its local socket had acknowledged. The local peer sees a reset, and the manual says that the promise ends at that process.
