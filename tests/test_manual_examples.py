@@ -172,9 +172,10 @@ def test_the_command(local):
 
 
 def test_monitoring_and_maintenance(local):
-    overview, browser, trace = operations("monitoring")
+    overview, browser, by_key, trace = operations("monitoring")
     local(SETTLE, "keel vm send teller 'settle acct-1 100' --client branch-7 --number 41")
     assert 'applied: the key "acct-1"' in local(trace)
+    assert "unknown" in local("keel vm label teller app=teller", by_key)
     status, *others = overview.splitlines()
     assert "teller" in local(until(status), *others)
     local("cd .keel", browser.rstrip() + " -passout pass:")

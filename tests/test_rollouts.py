@@ -118,7 +118,8 @@ def kill_apply_at_its_first_vm(c, file):
 @pytest.mark.parametrize("flaw, keys, complaint", [
     ("wrong port", {"start_within_s": 2}, "listen"), ("panics", {}, "no usable response"),
     ("some 500s", {}, "were errors"), ("hangs", {}, "answers none"),
-    ("unhealthy", {"start_within_s": 5, "health": "/health"}, "/health answers 503")
+    ("unhealthy", {"start_within_s": 5, "health": "/health"}, "keeps its old program.*it got 503"),
+    ("unhealthy", {"up_after_s": 0, "start_within_s": 5, "health": "/health"}, "/health answers 503")
 ], ids=lambda p: str(p)[:10])
 def test_a_rollout_stops_at_the_first_vm_that_does_not_serve(c, declare, flaw, keys, complaint):
     c.keel("apply", declare(), watch=0)
@@ -174,7 +175,8 @@ def test_errors_show_everywhere_and_fail_a_repeated_apply(c, declare):
 def test_create_and_restart_wait_for_a_health_path(c, program):
     c.keel("vm", "create", "shop", program=program, http=8080, health="/health", env="FLAW=warms up")
     assert parsed(c.call("PUT", "/v1/vms/shop/inbox/a/1?path=/health").body).status == 200
-    code, message = refusal(c, "vm", "restart", "shop", program=program, env="FLAW=unhealthy", start_within=3)
+    code, message = refusal(c, "vm", "restart", "shop", program=program, env="FLAW=unhealthy", start_within=3,
+                            up_after="0")  # The rehearsal would refuse it first.
     assert code == REFUSED and "/health answers 503" in message
     c.keel("vm", "restart", "shop", program=program, health="")
     assert c.vm("shop")["program"]["health"] is None

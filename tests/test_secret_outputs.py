@@ -25,7 +25,7 @@ from test_revocation import issue
 WHOLE_STATE = {"/v1/hosts/{host}/replicas/{vm}/export", "/v1/vms/{vm}/file", "/v1/vms/{vm}/archive"}
 # They have nothing to say of a sound cluster without sites, so only their errors are searched.
 REFUSED_ROUTES = {"/v1/vms/{vm}/recover", "/v1/vms/{vm}/discard", "/v1/hosts/{host}/lost",
-                  "/v1/sites/{site}/lost", "/v1/vms/{vm}/trace"}
+                  "/v1/sites/{site}/lost", "/v1/vms/{vm}/trace", "/v1/vms/{vm}/tunnel"}
 PAGE = ["/", "/page.css", "/page.js"]
 QUERIES = ["/v1/vms?brief=true", "/v1/vms/{vm}?salt=1", "/v1/vms/{vm}/console?after=start"]
 

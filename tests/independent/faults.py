@@ -176,8 +176,7 @@ class Failures(Stage):
     def forced_recovery(self) -> None:
         """The survivor is every VM's primary, so the runbook says that nothing is lost."""
         self.gather()
-        for vm in self.clients.vms:  # The host that a stand-in has replaced would be a second survivor.
-            self.cluster.wait_for_vm(vm, lambda now: now["protected"] and len(now["replicas"]) == 3)
+        self.await_three_replicas()  # The host that a stand-in has replaced would be a second survivor.
         members = {vm: self.members(vm) for vm in self.clients.vms}
         lost = sorted(members[self.vm] - {self.primary})
         self.dev("kill", *lost, wipe=True)

@@ -54,6 +54,7 @@ class OldState(Stage):
 
     def lose_one_and_reboot_another(self) -> tuple[str, list[str]]:
         """Gives the host that is gone, and the VMs that wait for it."""
+        self.await_three_replicas()  # A stand-in from the last fault could take a seat just before the kill.
         gone, rebooted = self.two_members()
         paused = self.needing(gone, rebooted)
         self.dev("kill", gone, rebooted)

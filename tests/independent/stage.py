@@ -87,6 +87,10 @@ class Stage:
             and any(began < int(claim["time_ns"]) < ended + 10**9 for began, ended in spans)
             for claim in claims)
 
+    def await_three_replicas(self) -> None:
+        for vm in self.clients.vms:
+            self.cluster.wait_for_vm(vm, lambda now: now["protected"] and len(now["replicas"]) == 3)
+
     def await_protection(self) -> None:
         for host in self.cluster.hosts:
             self.cluster.call("GET", "/readyz", via=[host])

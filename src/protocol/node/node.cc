@@ -255,11 +255,11 @@ void Node::trace(const Submission& submission, Callback<Fate> done) {
 }
 
 void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
-  const auto swap = [this, seen, sizes, done](const Result<>& pinned) {
+  const auto swap = [this, seen, sizes, done = std::move(done)](const Result<>& pinned) {
     pinned ? swap_sizes(parts_->context.directory, seen, seen.id, sizes, kGoalTries, done)
            : done(pass_on(pinned));
   };
-  pass_to(if_leased(parts_->primary(seen.id)), done, [&](Primary& primary) { primary.pin_sizes(swap); });
+  pass_to(if_leased(parts_->primary(seen.id)), swap, [&](Primary& primary) { primary.pin_sizes(swap); });
 }
 
 std::optional<VmMeasures> Node::measure(VmId vm) {
