@@ -33,9 +33,10 @@ READING = ["status", "top", "events", "audit --all", "trace {vm} {client} {numbe
            "host list", "host ok-to-stop {host}", "site list", "replica show {vm}", "vm list", "vm show {vm}",
            "vm logs {vm}", "vm requests {vm}", "vm clients {vm}", "vm swaps {vm}", "vm calls {vm}",
            "vm hostnames", "backup list {vm} --history {store}", "backup verify {vm} {store}",
-           "vm accept copy"]
+           "vm accept copy", "vm connections {vm}", "network show"]
 NOT_READING = {
-    "": "init dev run apply lease-store doctor bench check",
+    "": "init dev run apply lease-store doctor bench check connect",
+    "network": "set",
     "cert": "issue revoke",
     "vm": "create stop start restart grow delete cp send abandon assign forget move label set expose "
           "unexpose export core import recover",
