@@ -43,7 +43,7 @@ void GuardedStore::swap_with_lives(std::vector<Entry> conditions, const std::str
   std::ranges::transform(hosts, std::back_inserter(keys), life_key);
   const bool sealed = key.starts_with(kVmKeyPrefix) || key.starts_with(kLifeKeyPrefix) ||
                       (key.starts_with(kHostKeyPrefix) && in_service());
-  guarded(key, std::move(done), [=, this](const Callback<Swapped>& answer) {
+  guarded(key, std::move(done), [=, this, conditions = std::move(conditions)](const auto& answer) {
     const auto seal_changed = [=, this, old = intact_seal_](const Result<>& sound) {
       if (!sound) return answer(pass_on(sound));
       // A level that has risen no higher than this build's is no reason to fail a command, or delay a claim.
