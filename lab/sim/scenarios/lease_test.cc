@@ -212,7 +212,7 @@ class LateClaim : public ScenarioWithLateClaim {
     Scenario::SetUp();
     claim_while_c_renews(from(B) & to(A), timing::kLease);
     A.freeze();
-    world.leases.heal();
+    let_the_claim_land();
   }
 
   void expect_one_guest_at_a_time() {

@@ -97,7 +97,7 @@ TEST_F(Pulse, BeatsThatResumeDoNotReviveAReplacedGuest) {
 TEST_F(Pulse, ATakeoverWaitsForTheLastBeatThatWasAnswered) {
   claim_while_c_renews(touching(A) & touching(B));
   leave_a_only_beats();
-  world.leases.heal();
+  let_the_claim_land();
   ASSERT_EQ(await(EventKind::fenced), &B);
   EXPECT_EQ(running_on(), &A);
   EXPECT_TRUE(answered(settle({&B}), kPromised));
@@ -110,7 +110,7 @@ TEST_F(Pulse, ARestartedReplicaAssumesTheLongestLease) {
   leave_a_only_beats();
   C.crash();
   C.start();
-  world.leases.heal();
+  let_the_claim_land();
   ASSERT_EQ(await(EventKind::fenced), &B);
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }

@@ -598,6 +598,13 @@ class SicknessUnderControl : public Sickness {
     wait(5s);
   }
 
+  // For a controller that is about to be lost. Any host may have won the election, and it could be the spare.
+  void keep_replicas_off(Host& controller) {
+    operate.drain(controller, false);
+    wait(5s);
+    ASSERT_TRUE(controller.control().leading());
+  }
+
   bool protected_within(Duration limit, const Host& without) {
     return world.poll_until([&] { return !is_member(without) && status().fully_protected; }, limit);
   }
@@ -783,6 +790,7 @@ TEST_F(SicknessUnderControl, ARepairComesThoughItNeedsTheHostThatTheControllerIs
 
 TEST_F(SicknessUnderControl, ARepairIsNotLateForAChangeOfController) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  keep_replicas_off(controller);
   std::vector<Host*> others{&A, &B, &C, &D, &E};
   std::erase(others, &controller);
   launch("other", {others[0]->name, others[1]->name, others[2]->name});
@@ -797,6 +805,7 @@ TEST_F(SicknessUnderControl, ARepairIsNotLateForAChangeOfController) {
 
 TEST_F(SicknessUnderControl, ANewControllerGivesAnAbsentHostJustTheRestOfItsTime) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  keep_replicas_off(controller);
   std::vector<Host*> others{&A, &B, &C, &D, &E};
   std::erase(others, &controller);
   launch("other", {others[0]->name, others[1]->name, others[3]->name});
