@@ -236,8 +236,14 @@ TEST_F(LateClaim, MembersChangeBeforeTheOldLeaseEnds) {
 
 TEST_F(LateClaim, TheClaimantGivesUpBeforeTheOldLeaseEnds) {
   ASSERT_EQ(await(EventKind::fenced), &B);
-  C.receive(B.name, Handover{vm().record(), vm().record().generation});
-  ASSERT_EQ(await(EventKind::fenced), &C);
+  // C takes no notice of it while a claim of its own is under way.
+  const Handover handover{vm().record(), vm().record().generation};
+  const Host* fenced = nullptr;
+  for (int tries = 0; fenced == nullptr && tries < 100; ++tries) {
+    C.receive(B.name, handover);
+    fenced = await(EventKind::fenced, 5ms);
+  }
+  ASSERT_EQ(fenced, &C);
   expect_one_guest_at_a_time();
 }
 
