@@ -64,3 +64,6 @@ The p99 was 16, 15 and 16 ms before, and 11, 17 and 13 after. That profile is fl
 - Writing zeros ahead would use the pages too, but under the lock, and on a disk it doubles the writes.
 - Two growths of one file could each read its size and then set it, so that the shorter cut the longer off. `reserve` now does both under a mutex.
 - Deferred applies changed the order of tasks in `OverwritingNeverStopsInAStoreThatIsFourFifthsFull`, and found [an older fault](../../bugs/storage/a-full-store-trusted-old-counts.md).
+- Larger sends (batches of 256 KiB, and 512 KiB unsent in the kernel) had only the one run above, which says nothing. They would lengthen an output's wait on a narrow link, so they were left out.
+- The new tasks at a start shifted the simulator's draws, and twelve scenarios failed. Six had relied on which host claims first or is elected, and now say so.
+  Two found a fault: the spares that the controller names for a second loss were cleared on their way to the record, so the slow host that a VM had just left could be called back.
