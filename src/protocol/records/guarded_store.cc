@@ -43,34 +43,36 @@ void GuardedStore::swap_with_lives(std::vector<Entry> conditions, const std::str
   std::ranges::transform(hosts, std::back_inserter(keys), life_key);
   const bool sealed = key.starts_with(kVmKeyPrefix) || key.starts_with(kLifeKeyPrefix) ||
                       (key.starts_with(kHostKeyPrefix) && in_service());
-  guarded(key, std::move(done), [=, this, conditions = std::move(conditions)](const auto& answer) {
-    const auto seal_changed = [=, this, old = intact_seal_](const Result<>& sound) {
-      if (!sound) return answer(pass_on(sound));
-      // A level that has risen no higher than this build's is no reason to fail a command, or delay a claim.
-      if (intact_seal_.revision != old.revision && seal_->era == decode_seal(old).era &&
-          own_versions().newest >= seal_->least && !key.starts_with(kLifeKeyPrefix))
-        return swap_if(conditions, key, expected, value, answer);
-      answer(fail(Errc::unavailable, "its seal has just changed"));
-    };
-    std::vector<Entry> all = conditions;
-    if (sealed && !intact_seal_.key.empty()) all.push_back(intact_seal_);
-    raw_.swap_and_read(std::move(all), key, expected, value, keys,
-                       lifetime_.guard([=, this, seal = intact_seal_.revision,
-                                        asked_at = clock_.now()](Result<Swapped> swapped) {
-                         if (!swapped || swapped->done || swapped->now.revision != expected) {
-                           if (swapped && take_lives(hosts, swapped->read, asked_at))
-                             with_lives_ = {key, swapped->now.revision, hosts};
-                           answer(std::move(swapped));
-                           return with_lives_.reset();
-                         }
-                         check({}, [=, this](const Result<>& sound) {
-                           // Then it is the caller's own condition that has failed.
-                           const bool same_seal =
-                               sound && intact_seal_.revision == seal && !conditions.empty();
-                           same_seal ? answer(swapped) : seal_changed(sound);
-                         });
-                       }));
-  });
+  guarded(key, std::move(done),
+          [=, this, conditions = std::move(conditions)](const Callback<Swapped>& answer) {
+            const auto seal_changed = [=, this, old = intact_seal_](const Result<>& sound) {
+              if (!sound) return answer(pass_on(sound));
+              // A level that has risen no higher than this build's is no reason to fail a command, or delay a
+              // claim.
+              if (intact_seal_.revision != old.revision && seal_->era == decode_seal(old).era &&
+                  own_versions().newest >= seal_->least && !key.starts_with(kLifeKeyPrefix))
+                return swap_if(conditions, key, expected, value, answer);
+              answer(fail(Errc::unavailable, "its seal has just changed"));
+            };
+            std::vector<Entry> all = conditions;
+            if (sealed && !intact_seal_.key.empty()) all.push_back(intact_seal_);
+            raw_.swap_and_read(std::move(all), key, expected, value, keys,
+                               lifetime_.guard([=, this, seal = intact_seal_.revision,
+                                                asked_at = clock_.now()](Result<Swapped> swapped) {
+                                 if (!swapped || swapped->done || swapped->now.revision != expected) {
+                                   if (swapped && take_lives(hosts, swapped->read, asked_at))
+                                     with_lives_ = {key, swapped->now.revision, hosts};
+                                   answer(std::move(swapped));
+                                   return with_lives_.reset();
+                                 }
+                                 check({}, [=, this](const Result<>& sound) {
+                                   // Then it is the caller's own condition that has failed.
+                                   const bool same_seal =
+                                       sound && intact_seal_.revision == seal && !conditions.empty();
+                                   same_seal ? answer(swapped) : seal_changed(sound);
+                                 });
+                               }));
+          });
 }
 
 bool GuardedStore::lives_came_with(const VmRecord& record, const HostId& host) const {
