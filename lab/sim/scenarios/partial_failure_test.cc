@@ -153,6 +153,13 @@ TEST_P(PartialFailure, APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
   expect_no_failover(8 * (GetParam() + 1));
 }
 
+TEST_P(PartialFailure, SoItDoesIfTheyCrowdItsBeatsOut) {
+  const auto lossy = [this](const Packet&) { return world.sim.random.chance(0.3); };
+  slowest_answer_in(1s, 4);
+  drop(from(A) & a<Beat>() & lossy);
+  expect_no_failover(4);
+}
+
 TEST_P(PartialFailure, SoItDoesWhereAllLinksAreNarrow) {
   for (Host& host : world.hosts) world.network.impair(host.index, {.bytes_per_s = kTwoMegabits});
   expect_no_failover();

@@ -50,8 +50,7 @@ void Chart::examine(Time answered, Time now) {
   if (!signs_) return;
   signs_->late = late;
   // A narrow link lets beats through in clumps, so a very late one counts for several.
-  if (late && !signs_->loaded)
-    signs_->missed = std::max(signs_->missed, (now - answered - *usual_age_) / timing::kHeartbeat);
+  if (late) signs_->missed = std::max(signs_->missed, (now - answered - *usual_age_) / timing::kHeartbeat);
   if (late || signs_->missed > 0) irregular_at_ = now;
 }
 
@@ -59,9 +58,9 @@ void Chart::judge(bool others_are_well, Time now) {
   const std::optional<Signs> signs = std::exchange(signs_, std::nullopt);
   if (!others_are_well || !in_touch(now)) return void(blame_ = 0);
   if (!signs) return;
-  if (signs->excused || (signs->loaded && signs->late)) {
-    // A long queue may overflow too, so beats that are missing from one prove nothing either way.
-    if (signs->excused || signs->missed == 0) blame_ -= kBadBeat;
+  // Load can lose beats as well as delay them, and a host that moves much data is serving its VMs.
+  if (signs->excused || signs->loaded) {
+    blame_ -= kBadBeat;
   } else if (!signs->late && signs->missed == 0) {
     --blame_;
   } else {

@@ -123,7 +123,7 @@ Pulse::Ticked Pulse::tick(Time now) {
               .wanted = wanted(path, now),
               .terms = terms,
               .has_no_excuse = !was_held_up && !path.record.lacks_only_beats(),
-              .loaded = load_.heavy(now) && since < kStarved};
+              .loaded = load_.heavy(now)};
     if (asked) beat.answers = path.latest_beat;
     beat.invitations = next_invitations(path, now);
     ticked.beats.emplace_back(host, std::move(beat));
