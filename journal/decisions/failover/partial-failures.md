@@ -15,26 +15,29 @@ Beats tell a sick host from a busy one, since their thread is punctual under loa
 The holder's own judgement stays for what beats cannot show: large packets that vanish, and a link that has been slow for long. It was meant to be deleted, and was not.
 
 ## Figures
-The slowest answer in ms over three seeds, and `silence_s` of `partial-failures.toml` in three runs on 12 cores of a shared machine. The three runs are of successive versions, **all before the last column's changes.**
+The slowest answer in ms over three seeds, and `silence_s` of `partial-failures.toml` on 12 cores of a machine that others were loading. The earlier runs are of three successive versions.
 
-| Fault | Simulated, before | After | Real processes, s | Changed since |
+| Fault | Simulated, before | After | Real processes, earlier, s | The last version, s |
 |---|---|---|---|---|
-| A link of 2 Mbit/s | 1,937 to 2,252 | 677 to 816 | 0.20, 1.13, 1.61 | One large message no longer passes for load; a very late beat counts for several |
-| 40% loss | 988 to 1,396 | 648 to 671 | 1.17, 0.82, 0.71 | |
-| A daemon that runs 4 ms in 100 | It kept its VMs | 282 to 294 | 0.73, 0.97, 0.68 | A heartbeat that overtakes the beat is capped too |
-| A crawling disk | 27 to 33 | The same | 0.04, 0.02, 0.03 | The reported 1.2 s was not reproduced |
-| A hung main thread | 981 to 996 | 821 to 842 | 1.00, 1.00, 1.01 | It asks for no lease beyond its 0.8 s |
-| It cannot receive | 1,592 to 1,619 | 593 to 624 | 0.63, 0.64, 0.67 | |
-| A crash just after a backup's start | 992 to 1,381 | 842 to 857 | 0.85, 0.87, 0.92 | |
-| A crash, and an heir restarts | 1,952 to 1,993 | 741 to 752 | 0.87, 0.89, 1.01 | |
-| A crash, with 50 ms on each of etcd's links | 935 to 1,108 | 492 to 508 | 2.48, 4.2, 4.2 | **Missed** |
+| A link of 2 Mbit/s | 1,937 to 2,252 | 677 to 816 | 0.20, 1.13, 1.61 | 0.48, **1.48** |
+| 40% loss | 988 to 1,396 | 648 to 671 | 1.17, 0.82, 0.71 | **1.37, 1.09** |
+| A daemon that runs 4 ms in 100 | It kept its VMs | 282 to 294 | 0.73, 0.97, 0.68 | 0.85, 0.72 |
+| A crawling disk, whose reported 1.2 s was not reproduced | 27 to 33 | The same | 0.04, 0.02, 0.03 | 0.70, 0.05 |
+| A hung main thread | 981 to 996 | 821 to 842 | 1.00, 1.00, 1.01 | 0.88, 0.87 |
+| It cannot receive | 1,592 to 1,619 | 593 to 624 | 0.63, 0.64, 0.67 | 0.60, 0.95 |
+| A crash just after a backup's start | 992 to 1,381 | 842 to 857 | 0.85, 0.87, 0.92 | **1.00,** 0.87 |
+| A crash, and an heir restarts | 1,952 to 1,993 | 741 to 752 | 0.87, 0.89, 1.01 | **1.01,** 0.68 |
+| A crash, with 50 ms on each of etcd's links | 935 to 1,108 | 492 to 508 | 2.48, 4.2, 4.2 | **1.36,** 0.67 |
+
+**The goal of 1 s is missed with real processes,** and the workload fails its limit. One more run, with only two cores' time to be had, took 3 to 4 s for nearly every fault.
 
 Each gain has one cause: the chart for the first three and the sixth, the end of beats for the hang, a young lease of 0.8 s with the evidence of grants for the next two, and lives read in the claim for the last.
-The first real run was before that change. In the other two no claim came until the delay ended. The one whose logs were kept had lost its etcd leader: the members were 200 ms apart, and their election timeout is 150 ms.
-The workload keeps that fault, and so fails its limit. systemd waits 1 s before it restarts a daemon, which the bench does not.
+In the runs of 4.2 s no claim came until the delay ended. The one whose logs were kept had lost its etcd leader: the members were 200 ms apart, and their election timeout is 150 ms.
+systemd waits 1 s before it restarts a daemon, which the bench does not.
 
 ## Wrong guesses
-- Loss was to be found in 0.3 s, and took 1 s. What TCP sent between its stalls passed for load, and wiped the blame. Load now excuses only lateness.
+- Loss was to be found in 0.3 s, and took 1 s. What TCP sent between its stalls passed for load, and wiped the blame. Once load excused only lateness, it took 0.7 to 0.8 s.
+  But on 198 machines 68 VMs then failed over while they were being filled, so load excuses missing beats again. Load must move nothing, and that outranks the second. The fleet has not been run since.
 - With UDP blocked one way, a host looked deaf, and 8 of 2,000 seeds moved its VMs. Its beats now say that its heartbeats are answered.
 - A claimant was not to stand back for a holder that merely ailed. But the beats that follow any jam look like that.
 - Quicker failovers exposed a fault in the calls' clock: a new holder took a reading from its earlier turn for a fresh one, and put a call in doubt needlessly.
@@ -44,7 +47,7 @@ On 198 machines a claim took 0.3 s even with no election, and the fence 0.2 s mo
 So the claim now reads the lives in its own transaction, and the rest waits when several hosts fall silent together. Neither was timed by itself.
 
 `site-4000.toml` at a quarter of its size filled 8.2 of 12 cores before any fault, and its outage was 1.4 s. The failover itself took about 5 ms of processor time for each VM, mostly for the first pages of its memory.
-The main thread had 42% of the samples at rest, much of it for a whole `advance` of each idle VM fifty times a second. With a backup down, every VM had whole ticks at that rate too. Both now come ten times a second.
+The main thread had 42% of the samples at rest, much of it for a whole `advance` of each idle VM fifty times a second. With a backup down, every VM had whole ticks at that rate too. Both now come ten times a second. That was not timed, and nor was the workload at its full size.
 
 ## Scarce processors
 `mixed-day.toml` on 12 cores had outages of 1.08 and 1.02 s, and backlogs of 2.5 and 1.6 s. Two more runs shared those cores with a full build, and were cut off after 100 s, one with 21,000 instructions open.
