@@ -38,15 +38,16 @@ def as_ordinary_user(folder: str) -> list[str]:
 
 
 @contextmanager
-def postgres(log: Path) -> Iterator[str]:
-    """Gives the connection string. The data and the only socket are in a private folder with a short path."""
+def postgres(log: Path, *settings: str) -> Iterator[str]:
+    """Gives the connection string. The data and the socket are in a private folder with a short path."""
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"), key=lambda path: int(path.parent.name))
     with tempfile.TemporaryDirectory(prefix="pg") as folder, open(log, "w") as output:
         as_user = [*as_ordinary_user(folder), "setpriv", "--pdeathsig", "QUIT"]
         subprocess.run([*as_user, programs / "initdb", "--no-sync", "--auth=trust", "--username=bank",
                         "--encoding=UTF8", "--locale=C", "data"], cwd=folder, check=True, stdout=output)
         with subprocess.Popen([*as_user, programs / "postgres", "-D", "data", "-k", folder, "-h", "",
-                               "-c", "shared_buffers=32MB", "-c", "dynamic_shared_memory_type=mmap"],
+                               "-c", "shared_buffers=32MB", "-c", "dynamic_shared_memory_type=mmap",
+                               *(f"--{setting}" for setting in settings)],
                               cwd=folder, stderr=output, start_new_session=True) as server:
             try:
                 ready = [str(programs / "pg_isready"), "-q", "-h", folder, "-U", "bank", "-d", "postgres"]
