@@ -166,7 +166,7 @@ void LocalServer::thaw(Freeze wanted) {
 Result<> LocalServer::hinder(std::optional<Hindrance> hindrance) {
   if (hobble_ && hobble_->hindrance != hindrance) hobble_.reset();
   if (hobble_ || !hindrance || process_->exited()) return {};
-  return Hobble::start(*process_, *hindrance).map([this](auto&& started) { hobble_ = std::move(started); });
+  return Hobble::start(*process_, *hindrance).map([this](auto started) { hobble_ = std::move(started); });
 }
 
 Result<> LocalServer::set_disk_rate(std::optional<double> mib_per_s) {

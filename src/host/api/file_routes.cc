@@ -18,7 +18,6 @@ using files::Copy;
 constexpr size_t kLargestExchange = 64 * MiB;
 constexpr size_t kSmallCopy = 1 * MiB;
 constexpr Duration kCopyPatience = 120s;
-constexpr Duration kStoreWait = 500ms;
 
 enum class Form : uint8_t { file, archive };
 
