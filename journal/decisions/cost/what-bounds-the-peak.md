@@ -10,6 +10,9 @@ Runs in which other tenants took more than two and a half processors are left ou
 | national | 5,000, 4,700 | 155; 34; 19; 47 | 0.11; 1.6 | 26 |
 | A skeleton with the same steps and no bookkeeping, at 25,000 a second | 0.7 | 82; 32; 20; 18 | | |
 
+Later runs of peak, with three other seeds and a later build (3e7b81ea), had 171, 478 and 215 ms at the same cost, since the busiest VMs fell behind as they do in national.
+With the pacing of payers and the journal's change below they had 71, 304 and 217. Whether the seeds, the build or other tenants made that difference was not found.
+
 ## peak: the machine, not one thread
 It takes as many processors as national does at twice the rate. All spare time goes into smaller batches, and an instruction then costs over three times the skeleton's.
 Threads wait for a processor at each step. Of the mean wait of 10 ms, 4 pass before the cut, 3.5 in the commit, and 2.5 outside the primary.
@@ -47,6 +50,9 @@ One run each, unless two are given.
 | Loops leave the core's thread at a load of 0.35, which costs a fifth more | 5.8 | | |
 
 Those runs also had [the pacing of payers](../replication/writers-that-pay.md). Earlier batching had gained on eight processors, and it did not here: the core is busy enough that the present rule already waits for about 2 ms.
+
+A busy VM rewrites its journal after about every 750 instructions. Putting that off by up to 3 MiB while requests are open sent a tenth fewer bytes. But the p99 did not clearly change,
+and in one pair of runs the median failover took 258 ms against 232.
 
 A woken guest's turn was also counted from its waking, and not from its last cut, so that all gathered inputs would share an epoch. That made no fewer checkpoints: 0.34 against 0.33.
 

@@ -37,6 +37,18 @@ Three smaller causes were left:
 
 Only the first change is clearly larger than the noise. On six hosts, a run with the old share was the best of four, at 28 ms.
 
+## Together
+On 32 virtual processors that ran nothing else, in turn with 3e7b81ea, with new seeds and the data in RAM. The new build also had a change of the journal that [was not taken](../cost/what-bounds-the-peak.md).
+
+| | Before | After |
+|---|---|---|
+| paying-writers.toml: p99, ms. The goal is 25 | 185, 134, 414 | 24.8, 23.9, **28.5** |
+| ... work done | All | All |
+| mixed-day.toml, one run: tellers; ledgers; all, ms | 23; 20; 41 | 18; 18; 34 |
+| dense.toml for 6 s: p99, s; work done | 1.7, 2.1; 0.14, 0.27 | 2.0, 3.8; 0.29, 0.33 |
+
+Both builds failed at dense.toml there, with half of the processors idle, so that row ranks nothing. The likely cause is the first touch of fresh memory as the stores grow.
+
 ## What it costs others
 The small epochs and the pauses apply only to a VM that is cut mostly for outputs, because writers that are short of processors need large epochs. In turn with the build before:
 
