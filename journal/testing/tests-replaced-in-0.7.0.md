@@ -119,3 +119,20 @@ These have ended, since they were only about running beside a host older than 0.
   `ConsoleTest.BelowTheSeventhLevelItWritesOnlyWhatAnOlderHolderKeepsUp`.
 - An assertion of `AwaitedInPages.AnImportNeedsPlacesWithinTheTable`, that such an import needs level 8.
 - The cases L49, L50 and S13, which upgrade 0.4.0 one host at a time. The guests of the first and last have twins in test_old_batches.py and test_dear_requests.py.
+
+## Sick hosts, the store's files, and TCP
+Someone who wrote none of these changes read each. Unless a row says otherwise, its faults, limits and assertions are the same.
+
+| Test | Change |
+|---|---|
+| The simulator's `LateClaim` and two of `Pulse` | They relied on the draws for which backup claims first, and on a young lease of 1 s. Their set-ups now arrange both. One repeats its hand-over until the host can take it |
+| `Sickness.APrimaryThatIsAboutToLetGoAsksForNoLongLease` | It drops the beats between the backups, which would now replace the primary sooner |
+| Two of `SicknessUnderControl` | The controller's host is drained first, so that it cannot be the replacement |
+| `OvertakenRebuild.WritesNothingIfItWakesAfterTheHostsLastAnswers` | It waits for protection before it notes the revision |
+| The simulator's trial with packets | It waits until an operator's late stop is over before it times a connection |
+| The tests of damaged stores | They look for an address in all eight data files |
+| The independent check's faults that lose one host and reboot another | They wait until no stand-in is left. One had taken a seat just before the kill, so the VM rightly ran on |
+| Three tests of rollouts that fail a health path | They skip the rehearsal, which would now refuse the release first. A new case covers that |
+| **Weaker:** the bench's `needless_failovers` | Any `slow_net` on the primary alone now excuses a failover, however mild |
+| **Weaker:** the store's crash variants `slow_and_hurried` and `several_lanes` | They run on format 5, and no longer on 4. Other variants still cover 4 |
+| **Ended:** `AFullRingOnlyDelaysPackets` | The kernel no longer sees a full ring, since the runner holds the guest |
