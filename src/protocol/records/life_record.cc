@@ -116,7 +116,7 @@ std::string encode_seal(const Seal& seal) {
            {"era", seal.era.value}, {"cluster", to_hex(seal.cluster)},
            {"level", seal.level},   {"least", seal.least}};
   if (seal.kernels_unchecked) out["kernels_unchecked"] = true;
-  return stored_json::join(std::move(out), stored_json::from_unknown(seal.unknown));
+  return stored_json::join(out, stored_json::from_unknown(seal.unknown));
 }
 
 Seal decode_seal(const Entry& entry) {
