@@ -44,8 +44,8 @@ Result<WantedRoom> read_wanted(const std::string& body) {
     const Json site = item.value("prefer_site", Json(""));
     if (vm.is_string() == (*count > 0) || !site.is_string())
       return fail(Errc::invalid, "each item has a vm's name or else a count, and prefer_site is a name");
-    if ((vms += std::max<uint64_t>(*count, 1)) > kMostVms)
-      return fail(Errc::too_large, "a question is about {} VMs at most", kMostVms);
+    vms += std::max<uint64_t>(*count, 1);
+    if (vms > kMostVms) return fail(Errc::too_large, "a question is about {} VMs at most", kMostVms);
     if (vm.is_string()) {
       wanted.grown[vm] = *sizes;
     } else {
