@@ -15,8 +15,8 @@ ImageSizes beyond(ImageSizes present, ImageSizes wanted) {
 }  // namespace
 
 Result<> check_room(Fleet fleet, const WantedRoom& wanted) {
-  for (auto& [name, host] : fleet.hosts) {
-    if (!host.up()) host.report = HostReport{.free_disk_bytes = kLeastFreeDisk};
+  for (auto& named : fleet.hosts) {
+    if (!named.second.up()) named.second.report = HostReport{.free_disk_bytes = kLeastFreeDisk};
   }
   Placer placer(fleet);
   for (const auto& [name, sizes] : wanted.grown) {
