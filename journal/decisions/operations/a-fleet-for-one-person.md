@@ -33,3 +33,8 @@ gunicorn closes the connection when its application lets the refused call's erro
 
 ## What went wrong
 `KEEL_VM` first counted towards the limit on arguments and variables. A program that was just within the limit would no longer have loaded.
+
+## Figures
+One run, with 200 exposed Go services on six hosts of one machine, on 24 cores and with data in RAM. A payment that was stuck in one more VM was found by its key in 0.10 to 0.11 s, three times.
+A rollout with `--batch 20` took 61 s, most of it the watch of 5 s after each batch. All 15,548 requests that came through the gateway meanwhile got 200.
+On the fleet of 4,000 VMs, a search for a key that none had took 5.7 s.
