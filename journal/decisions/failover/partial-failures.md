@@ -52,3 +52,9 @@ The main thread had 42% of the samples at rest, much of it for a whole `advance`
 ## Scarce processors
 `mixed-day.toml` on 12 cores had outages of 1.08 and 1.02 s, and backlogs of 2.5 and 1.6 s. Two more runs shared those cores with a full build, and were cut off after 100 s, one with 21,000 instructions open.
 The outage of 7 s that had been seen once was not reproduced, and its cause is still not known.
+
+## Two seeds
+Seed 53429376 showed that the excuse for a busy disk had no end. A disk that answers every 2 s shows no new speed, so it passed for busy, and its VM was silent for over 3 s.
+The excuse now ends when a write has waited 1 s.
+
+Seed 53402965 failed at 92a83b40: a connection did not go on within 3 s of the faults' end. The cause was not found, and later changes have shifted its draws. 3,000 further seeds with packets did not show it again.

@@ -60,7 +60,8 @@ OwnHealth own_health(Context& context, const Replica& local, const Group& group,
   const Log& log = group.log();
   const Feeder* feeder = group.followers().at(self).feeder.get();
   // A queue shows the disk's speed. If that is near the backups', it only has more to do than they have.
-  const bool is_only_busy = feeder != nullptr && feeder->vote() &&
+  // But a disk that seldom answers shows no new speed, and flow control keeps a busy one's queue short.
+  const bool is_only_busy = feeder != nullptr && feeder->vote() && local.backlog(now) < flow::kStalled &&
                             log.bytes_after(*feeder->vote()) >= flow::kLeastBytes &&
                             !group.is_much_slower(self);
   OwnHealth own{
