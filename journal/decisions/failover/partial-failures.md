@@ -57,4 +57,4 @@ The outage of 7 s that had been seen once was not reproduced, and its cause is s
 Seed 53429376 showed that the excuse for a busy disk had no end. A disk that answers every 2 s shows no new speed, so it passed for busy, and its VM was silent for over 3 s.
 The excuse now ends when a write has waited 1 s.
 
-Seed 53402965 failed at 92a83b40: a connection did not go on within 3 s of the faults' end. The cause was not found, and later changes have shifted its draws. 3,000 further seeds with packets did not show it again.
+Seed 53402965 failed in one build along the way: a connection did not go on within 3 s of the faults' end. The cause was not found, and later changes have shifted its draws. 3,000 further seeds with packets did not show it again.
