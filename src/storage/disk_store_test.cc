@@ -290,28 +290,6 @@ TEST_F(StoreTest, AStoreThatIsOverwrittenStaysNearTwiceItsPages) {
   }
 }
 
-TEST_F(StoreTest, AStoreTakesMoreRoomOnlyWhileItLogsHeavily) {
-  constexpr VmId kLarge{8};
-  constexpr uint32_t kPages = 1024;
-  options.settings.busy_per_s = 256 * KiB;
-  reopen_after_crash();
-  ASSERT_TRUE(save(test_meta(kLarge, {kPages, 0})));
-  ASSERT_TRUE(commit(filling(1, 0, kPages, 'a'), kLarge));
-  std::mt19937_64 random(1);
-  CheckpointNumber number = 1;
-  // Logs 32 KiB so often, and gives the store's size as a multiple of its pages.
-  const auto overwrite_every = [&](Duration time) {
-    for (int count = 0; count < 1200; ++count) {
-      after(time, [] {});
-      EXPECT_TRUE(step(time));
-      EXPECT_TRUE(commit(filling(++number, random() % (kPages - 8), 8, 'b'), kLarge));
-    }
-    return static_cast<double>(store->stats().held_bytes) / (kPages * kPageSize);
-  };
-  EXPECT_NEAR(overwrite_every(20ms), 3, 0.4);
-  EXPECT_NEAR(overwrite_every(500ms), 2, 0.4);
-}
-
 TEST_F(StoreTest, AStoreTakesMoreRoomOnlyWhileItsDiskIsTheLimit) {
   constexpr VmId kLarge{8};
   constexpr uint32_t kPages = 1024;

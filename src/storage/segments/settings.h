@@ -28,8 +28,6 @@ struct Settings {
   // The store cleans so as to stay within twice its pages, or within this if that is more.
   static constexpr size_t kDefaultLeast = 512 * MiB;
   size_t least = kDefaultLeast;
-  // While it logs more than this, cleaning costs enough to be worth a store of three times its pages.
-  size_t busy_per_s = 100 * MiB;
   // It never grows past this, or past the disk.
   size_t limit = SIZE_MAX;
   // A sweep starts after at most this much log, which bounds the work of a start.

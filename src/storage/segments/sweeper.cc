@@ -23,8 +23,6 @@ constexpr uint64_t kAhead = 3;
 constexpr uint64_t kPeriodsAhead = 4;
 // Each leaves its last segment partly empty, so a sweep takes all only if it follows `replay` of log.
 constexpr uint64_t kMostLanes = 4;
-// Sweeps that follow each other sooner than this say nothing of how busy the store is.
-constexpr Duration kShortestSpell = 100ms;
 
 constexpr uint64_t minus(uint64_t from, uint64_t taken) { return from - std::min(from, taken); }
 
@@ -270,14 +268,12 @@ Sweeper::Cleaning Sweeper::choose_free_ride(
   return cleaning;
 }
 
-// At three times its pages a store cleans far less than at twice. So it grows while it logs heavily or guests
-// wait for its disk, and gives the room back, more slowly, as they write once that is over.
+// At three times its pages a store cleans far less than at twice. So it grows while guests wait for its disk,
+// and gives the room back, more slowly, as they write once that is over.
 void Sweeper::trade_room_for_speed() {
   const uint64_t logged = writer_.logged() - swept_at_;
   const uint64_t slowed = writer_.slowed_bytes() - std::exchange(slowed_at_, writer_.slowed_bytes());
-  const Time now = disk_.now();
-  const Duration lasted = std::max(now - std::exchange(sweep_began_, now), kShortestSpell);
-  busy_ = 2 * slowed > logged || logged > settings_.busy_per_s * (lasted / 1ms) / 1000;
+  busy_ = 2 * slowed > logged;
   roomier_ = std::min(busy_ ? roomier_ + logged : minus(roomier_, logged / 4), pages_ * kPageSize);
 }
 

@@ -116,9 +116,8 @@ class Sweeper {
   bool gain_unknown_ = false;    // Nobody has yet asked the last counts whether it would.
 
   uint64_t slowed_at_ = 0;  // The writer's count when the last sweep began.
-  Time sweep_began_ = disk_.now();
-  bool busy_ = false;     // Between the last two sweeps.
-  uint64_t roomier_ = 0;  // The bytes by which the store may pass twice its pages.
+  bool busy_ = false;       // Guests waited for the disk between the last two sweeps.
+  uint64_t roomier_ = 0;    // The bytes by which the store may pass twice its pages.
 
   bool purge_recorded_ = pool_.purged();
 
