@@ -67,3 +67,7 @@ The p99 was 16, 15 and 16 ms before, and 11, 17 and 13 after. That profile is fl
 - Larger sends (batches of 256 KiB, and 512 KiB unsent in the kernel) had only the one run above, which says nothing. They would lengthen an output's wait on a narrow link, so they were left out.
 - The new tasks at a start shifted the simulator's draws, and twelve scenarios failed. Six had relied on which host claims first or is elected, and now say so.
   Two found a fault: the spares that the controller names for a second loss were cleared on their way to the record, so the slow host that a VM had just left could be called back.
+
+## More room for a fast log was taken out
+With growth ahead of the log, dense.toml still [had a p99 of over a second](../../measurements/timing-0.7.0.md) in two runs of three. The best run above had been without more room, and no run had shown a gain from it.
+So a store again takes more room only while guests wait for its disk.
