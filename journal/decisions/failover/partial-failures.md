@@ -58,3 +58,6 @@ Seed 53429376 showed that the excuse for a busy disk had no end. A disk that ans
 The excuse now ends when a write has waited 1 s.
 
 Seed 53402965 failed in one build along the way: a connection did not go on within 3 s of the faults' end. The cause was not found, and later changes have shifted its draws. 3,000 further seeds with packets did not show it again.
+
+## Resting with a backup down was taken out
+An idle VM that lacked a backup was left alone between heartbeats. With that, a power cut that damaged the other backup's last frames paused the VM in about half the runs of its test, and without it in none of ten. How the two are linked was not found.

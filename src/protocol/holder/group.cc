@@ -371,7 +371,6 @@ bool Group::fully_protected() const {
          });
 }
 
-// A lost site leaves every VM without one replica. They must not all get busy just as others fail over.
 bool Group::at_rest() const {
   const CheckpointNumber last = log_.last().number;
   return feed_.committed == last && !feed_.urgent && std::ranges::all_of(followers_, [&](const auto& named) {
