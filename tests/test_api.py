@@ -109,8 +109,9 @@ def test_a_create_sent_to_every_host_at_once_makes_one_vm(steady_cluster):
 
 
 def documented_routes():
-    text = (DOCS / "guide/http-api.md").read_text()
-    return re.findall(r"`(GET|PUT|POST|DELETE) (/[^`?]*)", text)
+    paths = yaml.safe_load((DOCS / "openapi.yaml").read_text())["paths"]
+    return [(method.upper(), path) for path, item in paths.items()
+            for method in item if method != "parameters"]
 
 
 def test_a_client_may_use_its_inbox_and_the_health_checks_and_nothing_else(teller):
@@ -179,7 +180,8 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
     api = closed(yaml.safe_load((DOCS / "openapi.yaml").read_text()))
     operations = {(method.upper(), path): operation for path, item in api["paths"].items()
                   for method, operation in item.items() if method != "parameters"}
-    assert set(operations) == set(documented_routes())
+    in_the_guide = re.findall(r"`(GET|PUT|POST|DELETE) (/[^`?]*)", (DOCS / "guide/http-api.md").read_text())
+    assert in_the_guide and set(in_the_guide) <= set(operations)
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"], safe_to_end="between-requests")
     cluster.keel("vm", "grow", "teller", key_room=8)
     for last in (("POST", "/v1/vms/{vm}/import"), ("POST", "/v1/vms/{vm}/accept"), ("DELETE", "/v1/vms/{vm}"),

@@ -34,7 +34,8 @@ def shell(tmp_path):
     """Runs scripts as one, stops at the first command that fails, and gives their output."""
     (tmp_path / "build").mkdir()
     for name, target in {"build/bin": BUILD / "bin", "build/guests": BUILD / "guests",
-                         "examples": ROOT / "examples", "include": ROOT / "include"}.items():
+                         "examples": ROOT / "examples", "include": ROOT / "include",
+                         "scripts": ROOT / "scripts"}.items():
         (tmp_path / name).symlink_to(target)
     environment = {name: value for name, value in os.environ.items()
                    if not name.startswith("KEEL_") and not name.lower().endswith("_proxy")}
@@ -50,6 +51,8 @@ def shell(tmp_path):
         yield run
         if (tmp_path / ".keel/profile.toml").exists():
             run("keel dev down --delete")
+        if (tmp_path / "build/bank").exists():
+            run("scripts/local-bank down")
 
 
 @pytest.fixture(scope="module")
@@ -87,10 +90,14 @@ def test_the_readme(shell):
 
 def test_the_first_failover(shell, tmp_path):
     output = shell(*guide("first-failover"), path="/usr/bin")
-    assert bodies(output) == ["100", "alice 100", "100", "150"]
-    first, second = map(json.loads, re.findall(r"^\{.*", output, re.M))
-    assert first["swapped"] and second["swapped"] and first["generation"] < second["generation"]
-    assert not (tmp_path / ".keel/profile.toml").exists()
+    first, second, third = ({"id": n, "reference": f"invoice-{n}", "to": "bob", "amount": 100}
+                            for n in (1, 2, 3))
+    answers = [json.loads(line) for line in re.findall(r'^(?:\[?\{".*|\d)$', output, re.M)]
+    assert answers == [first, second, second, 2, third, [first, second, third]]
+    assert re.search(r"^payments +\w+ +h[234] ", output, re.M)
+    paid = re.findall(r"^(invoice-\d) +\d+ +(\d+)$", output, re.M)
+    assert paid == [("invoice-1", "1"), ("invoice-2", "1"), ("invoice-3", "1")]
+    assert not (tmp_path / ".keel/profile.toml").exists() and not (tmp_path / "build/bank").exists()
 
 
 def test_services(local):

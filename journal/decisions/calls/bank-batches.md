@@ -55,3 +55,12 @@ torn write from damage: a frame with a successor had been synced.
 The check that the log had not been deleted used `fstat` after every sync. Once a file's times have been read, Linux stamps its next write
 precisely, so every sync also wrote the inode. A bare write and sync took 0.38 ms with the `fstat` and 0.26 ms without, in 3.0 and 2.3 requests to the disk.
 With seven writers the p99s were 1.25 and 0.57 ms. The bank now asks `statx` for the inode's number alone.
+
+## Details that the manual leaves out
+A host that opens with attempt 0 is only asking, and sends nothing. From 0.4 s of silence a host also opens the stream with the same token, up to three times, in case only the answer is stuck. If errors continue, it waits up to 2 s between tries. A service that refuses early batches at once is still safe, but each refusal costs a new
+open.
+
+An import looks at a stream by opening it with its own token. To fence a deleted or halted VM for good, it opens the stream with generation 2^53 - 1. It also opens
+`{stream}.copied`, `{stream}.copier`, `{stream}.first`, `{stream}.shared` and `{stream}.ended`, which carry no requests: their tokens record that a copy of the VM was allowed to run, and that the VM was fenced.
+
+In `keel-bank`'s log each swap takes its key, its value and about 100 bytes, and the bank keeps every key in memory. A day at 100 swaps of 1,000 bytes a second adds 9 GiB, and at least 8 s to a start. If it is killed within 0.1 s of a sync, those entries have 0 as `durable_ns` until it restarts, and then the time of the restart. `GET /v1/audit` gives `{"entries": [...], "next": OFFSET}`.

@@ -46,3 +46,22 @@ The storm allows that answer to a repeat, and nothing else in it changed. `OwedC
 
 From one run of `harness.gateway_bench --only vms`, on four cores of a busy machine with disks in RAM, so they only show the way. A request through the gateway that made one call to another VM took
 2.4 ms at the median, against 2.0 ms with a call to an HTTPS service. With 64 clients there were 1,519 a second, against 1,699.
+
+## Details that the manual leaves out
+A VM that turns a call away is believed only if it has had the same primary since the call was first sent. Otherwise that call is in doubt too.
+
+The called VM keeps each response until the caller has committed it, however long that is paused or stopped,
+and serves others meanwhile. Deleting the caller gives the responses up. So do `keel vm abandon` and `keel vm forget`, with its names from
+`keel vm clients`, which can leave those calls in doubt. Once a VM has heard from a recovered caller, it takes no new call from the hosts that were given up.
+
+A request that waits for a call in a ring lends its place to the calls that come back. A call that a ring waits for may also pass the limit of open calls, by as much again.
+
+Keel infers which call a request waits for from the order of requests and calls. Locks can mislead it. It then lets another call in after
+each second in which no request has ended, or each five seconds if memory is short. A request that waits for a lock counts as at work.
+
+One of the ring's calls gets 503 `not-sent` after each five seconds in which nothing moves, if:
+
+- the service has as many requests at work as it was to leave memory for, whether they wait for a lock or are only slow; or
+- every request in the ring waits for another, and there is no memory or room for one more.
+
+A stopped VM causes no such refusal. While one of the ring's VMs has several requests open and more calls than requests, a refusal takes a minute, and none is made for lack of room.

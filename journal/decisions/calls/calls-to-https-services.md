@@ -64,3 +64,38 @@ From one run on a busy machine, with four cores for the hosts, a Python client a
 - The storm of planned moves first used the nemesis's drain, and found calls in doubt. That fault crashes the host after a random time, without
   `ok-to-stop`, so the doubts were right. The test now drains as an operator does. Another stops hosts, after the daemon's own wait or once `ok-to-stop` agrees.
   The storm of failures keeps that fault.
+
+## Details that the manual leaves out
+In any response, a `Location` under the outlet's `url` is rewritten to lead through the outlet, so the program's
+client can follow it. Any other becomes a whole URL, which a guest cannot reach. Once a client has followed a 307 or 308 with its
+key, a retry at the first path counts as a retry at the last.
+
+A body without a length that ends without TLS's `close_notify` is no outcome. After an outage, the first
+payment that succeeds ends the others' waits. After a crash, an open call without a key gets its 504 within 1 s of its host's last sign of life, or a quarter of a second after a slower failover. Other requests are served meanwhile. Keel judges each call
+once, when the program makes it.
+
+A refusal counts as read, for a 408, 429 or 5xx, once the program has read its status. A response that is no longer kept is fetched again only at an outlet with keys, in the first half of the key's lifetime, and if the retry's `varying_headers` are the call's. A retry that is sent after a refusal gets a new id, so the list can show both `answered` and `made` for one key. Keel's own `in-doubt`, `too-large` and `already-made` are owed like any response.
+
+`key-reused` is no 4xx, since it may answer a retry, with new credentials, of a payment that has been made. The headers that a retry may change are those that libraries
+set anew for each try: `Date`, `User-Agent`, and timestamps, signatures, nonces, timeouts, retry counters, and trace and request ids.
+In `Authorization` and `Cookie`, all counts but a signature's own parameters and the cookies of well-known load balancers.
+
+A program may read its responses late, and in any order. Those over 8 KiB wait at the host while they would take much of its
+memory. The keys of calls that have run take up to 2.25 GiB on each replica. Without keys each call has its own connection, even with HTTP/2, since one reset would leave them all in doubt.
+
+Resolving a call as `not-sent` is always refused while a host that may have sent it is neither back nor declared lost, if any attempt got 2xx or 303, or if another VM has answered the call or has it open. It needs `--without-proof`
+where Keel may have missed that the call ran:
+
+- An attempt got a 3xx other than 307 or 308, which can follow the work.
+- A host that may have sent it has crashed or is lost, and never reported the attempt.
+- It was open or in doubt at an export or a forced recovery.
+- It was for another VM. That VM can forget a call in a forced recovery, and its program can go on with one after `keel vm abandon`, or after it has closed the connection.
+
+If the program never read the 504 of a resolved call, the call stays on the owed list,
+with the outcome that you gave it, until you acknowledge it there. A call that is no payment and is given up gets 504, and nothing is listed.
+
+Each of `headers` is a credential, unless it is `public`, or is a text that only describes the request, such as
+`Accept`, `Content-Type`, `User-Agent` or a name that ends in `-Version`. If a response quotes a credential or a word of it, unencoded and
+of 8 or more characters, the program gets asterisks in its place. So an outlet with credentials asks for responses that are not compressed.
+
+After a forced recovery or an import, a VM may have forgotten even that it was given an outlet, or that another VM called it, which is why every such VM is held. Only a copy whose original runs in this cluster, and has had no call and no restart since the export, is spared. Two or more silent hosts may still run a VM if it or its original was recovered by force, or the original's name has been reused.

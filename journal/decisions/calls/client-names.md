@@ -81,3 +81,10 @@ once in 11 MB of events. That pause is why the table is not larger.
 smaller can move, so `keel` now multiplies by 1,000. That passes 2^53, but sixteen digits and three zeros survive a JSON reader
 that prints the shortest form of a double. Multiples of 32,000 would be exact as doubles too, but would make two commands
 that start together 32 times likelier to share a number.
+
+## Details that the manual leaves out
+An assigned name that the VM does not know may have been retired,
+so it starts above every retired name's numbers. A renewed certificate keeps its names. If the VM's name has been used before, `keel vm send --number`
+is refused until you add `--tag .ID`, since the earlier VM may have run that number.
+
+An eighth of the inbox is kept for certificates with few requests. The replies that all names share equally cover up to 256 of each one's latest, until 262,144 later replies. A VM that is another's caller never loses its awaited replies, and a gateway does so only after 10 minutes.

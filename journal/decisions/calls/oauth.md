@@ -74,3 +74,16 @@ The assertions in `test_call_keys.py`, `test_call_pages.py` and `test_http_outle
 and that the first call's outcome stays.
 
 With nine of the new rules taken out together, the tests of each failed.
+
+## Details that the manual leaves out
+The host reaches the token endpoint with the outlet's `ca`, `certificate` and `timeout_s`, and without its `headers`. The first call after half
+of a token's lifetime starts its renewal, and does not wait for that. A token without `expires_in` is used until it gets 401.
+If the server has not answered after 2 s, the host asks again beside that request. If the server gives no new token after a 401, other calls go back to the old one. A host asks a server that has failed again after 1 s, or after its `Retry-After` of up to 30 s.
+
+Tokens stay in the host's memory. If a response quotes the secret or one of the host's latest tokens, the program gets
+asterisks in its place. A host cannot hide another host's token, so after a failover a program can see one if the bank quotes it in a stored response.
+
+A program that calls `token_url`, or sends a token request to any path of the outlet, gets
+400 `invalid`. Without a secret, that also holds at other outlets which show the same `certificate` file to that server.
+
+The grants that Keel recognises and does not resend are `refresh_token`, `authorization_code`, `password`, `device_code`, `token-exchange`, `jwt-bearer` and `saml2-bearer`. A token request's path and `Content-Type` do not matter. A retry after a 401 to a first attempt is sent in any case, since that call had no effect.

@@ -46,3 +46,13 @@ have overtaken for a second now repeats itself, at doubling intervals.
 `http.client` needs a thread for each attempt, and a blocked one cannot be raced against another host. One event loop on a
 thread of its own serves both blocking callers and futures. The price is thirty lines of HTTP, since the standard library
 has none for asyncio. Threads were not built.
+
+## Details that the manual leaves out
+`forget` drops a key only if both this machine's clock and the cluster's say that it finished long enough ago. A damaged or empty journal is refused.
+
+Once an attempt has gone unanswered, any later refusal is reported as `OutcomeUnknown`, as is a key or a `resend` given to a closed client.
+A request stays bound to the VM that it was first sent to. If another VM takes that name, new requests go to the new one.
+It also keeps its client's name, so any inbox can `resend` it, if its certificate's holder owns that name.
+
+If one attempt at a change went unanswered, `call` returns 3 s
+after the answer to another, so that the first cannot land after your next change. After `OutcomeUnknown`, wait those 3 s yourself. An empty `vm_id` sends none. One client uses at most one core.

@@ -81,3 +81,23 @@ in the guest's kernel, and is now copied once. The machine was too uneven to say
 | The same at a bank of 200 ms | | 300, 300, 296 |
 
 So they add under 1 ms for one client, and 1.4 to 4.9 ms for 64 that keep the VM busy. The goal of 300 calls was met in two runs of three.
+
+## Details that the manual leaves out
+A change of routes reaches each host within a second, or when that host next reaches the lease store. `vm expose` changes only the settings that it names, while an apply file gives all of them. After `--no-client-ca`, repeats of earlier keys get 422. Each host counts a deleted VM's key lifetime only while it runs. If the new VM has the old one's name, the hostname keeps its `--client-ca` and credential headers.
+
+A request whose caller has
+closed its connection, or reset its stream, before the host passes it on is dropped. A repeat's multipart body may have new boundaries. No caller can take all of the room for keys. One, known by its address and credentials, leaves free an eighth of what it has, and all from one address a sixteenth.
+
+| Credential | Which |
+|---|---|
+| A certificate | Its issuer and subject, so it can be renewed. If the subject has no common name, its alternative names too |
+| The usual headers | `Authorization`, `Cookie` without the cookies of well-known load balancers, and any whose name has a word such as `auth`, `key`, `token`, `secret`, `session`, `user`, `account` or `tenant`. Not those that change between tries, with a word such as `signature`, `nonce`, `timestamp` or `request-id` |
+| `--credential-header` | Each that was named when either the first request or the repeat came |
+
+Some proxies sign a token anew for each try. Keel cannot check a signature, so by default it allows for that only if all of these hold:
+
+- The request also has an `Authorization` header or an API key, which stays the same.
+- The token's header has a word such as `assertion`, `proxy` or `forwarded` in its name.
+- The token is a JWT whose claims stay the same, apart from its times and `nonce`. If it has a `sub`, then `jti` and Microsoft's `uti`, `aio` and `rh` may differ too.
+
+A copy, a VM that was recovered by force, and one that took its hostname with `--accept-repeats` never give `Keel-May-Have-Run: false` for a key, since they may have missed one. Only `no-http-port`, `busy` and `unavailable` can. A request whose headers cannot be read counts as having a key, and one that only reads counts as having none. In `/readyz?serves=`, the hostname can be empty if only one VM is exposed.

@@ -91,3 +91,7 @@ would wipe the real one at each upgrade.
 - An archive with very many names in one folder takes quadratic time on the host's worker.
 - There is no `keel` command that copies files out.
 - There are no named pipes. CPython's `test_mmap` fails on mappings of 2 GiB and more, on `mremap`, and on a second writable mapping.
+
+## Details that the manual leaves out
+A root's devices, named pipes, sockets and extended attributes are left out. Links and `..` are resolved
+inside the root, so an archive cannot reach a host's files. When the disk or the memory is full, a `write` takes what fits. Any other call that fails changes nothing. A mapping of a root's unchanged file is filled as it is touched, and any other at once. A writable shared one counts as a write, and can give `ENOSPC`. A disk that began under 128 MiB gains room for fewer files than its new size suggests.

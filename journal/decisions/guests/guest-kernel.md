@@ -45,3 +45,12 @@ brought it to about 21,000.
   from `SO_LINGER`, and Go's `io.Copy` between sockets gives up unless `splice` fails with `EINVAL`.
 - Of the 353 tests of Go 1.19's `runtime` package, run one by one with `-test.short`, 291 passed before there were files. Of the rest, 61
   need files or another process, and one needs `mincore`.
+
+## Details that the manual leaves out
+After a crash, the monotonic clock
+counts only the time until the new primary last heard from the old one. If it does not know that, as after its own restart, the clock goes on
+from the last checkpoint, so a sleep that was under way takes longer. A wait until a time on the wall clock, or on `CLOCK_BOOTTIME`, goes on during a stop.
+It never ends before its clock shows that time, even if the clock goes back meanwhile. An empty file with no name does not age during a stop or pause. Gunicorn's workers touch such a file to show that they
+live, so their master does not take them for hung.
+
+Mappings that take memory as they are touched do so in pieces of 64 KiB, or of 1/16,384 of a VM over 1 GiB. `mremap` moves a mapping by copying it, and gives `ENOMEM` unless both fit. The kernel masks `cpuid` on hosts with `cpuid_fault`. `localhost` resolves, unless an `/etc/hosts` with other entries omits it.

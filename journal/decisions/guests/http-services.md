@@ -63,3 +63,14 @@ through fresh pages and keeps many of them open. That is the place to begin, not
 - Clients can set no header but `Content-Type`, and the Python client's `send` has no method or path: `call` can give them.
 - Replies are limited to 16 KiB, as for any guest.
 - A VM without `--http` has no outlet URL.
+
+## Details that the manual leaves out
+Keel sends the reply as soon as the response is whole, and discards whatever else the handler writes for up to 30 s. The handler can still read all of its request.
+A response with no length ends when its connection closes, but is cut short if the process that writes it fails first. An exit with code 0 counts as closing each connection, unless its request was open at a payment.
+
+If a swap's request accepts `gzip`, as most libraries' do, the first `read` of its response gives one byte. While the program has used up the VM's memory, Keel still keeps 128 KiB of
+whole outcomes, and for 8,192 more whether the swap was made.
+
+A program can use up to 32 counters for ever. They may lie in ranges that are far apart, with any gaps, or all share a
+range with a fixed step, as odd and even numbers do. In that case the least common multiple of the steps may be 32 per
+MiB of memory, up to 4,096. A program can also use 35 million random numbers, and 18,432 more per MiB. Further ones get 416 until a restart. They take up to 2 GiB on each replica.

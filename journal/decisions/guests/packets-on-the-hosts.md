@@ -182,3 +182,6 @@ A relay used to drop what it had acknowledged when the guest then reset the conn
 The relay now waits until the local peer's kernel has them.
 
 A killed `keel connect` can lose megabytes that its local socket had acknowledged. The local peer sees a reset, and the manual says that the promise ends at that process.
+
+## Details that the manual leaves out
+A tunnel passes a reset on only after the bytes that came before it, unless its local peer reads nothing for two minutes. A VM that had no rules when it was restored, imported or recovered may run, but any rules that it gets later wait for `keel vm accept --calls`.

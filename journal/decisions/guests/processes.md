@@ -48,3 +48,6 @@ Each asserted a refusal that is gone.
 | test_images.py: a user other than root is refused | `test_the_program_runs_as_the_images_user`. `keel apply` refuses a user that the image lacks |
 | test_ordinary_roots.py: `setuid(1000)` is refused | It succeeds, and `setuid(0)` then fails |
 | root_test.cc: a script is no program | A file with neither an ELF header nor `#!` is none |
+
+## Details that the manual leaves out
+While processes share their addresses, they can have together seven eighths of the VM's mappings. A call that would split one more gets `ENOMEM`. `/proc` has only `self/exe`, `self/maps`, `self/stat`, `self/fd/N` and `PID/stat`, so `ps` does not work. `keel vm core` shows the process that ran last. With `keel/guest.h`, an event goes to whichever process asks next.

@@ -101,3 +101,10 @@ A program can still use up its memory with its own data, or with eight requests.
 only the guess holds them back until their cost shows. Handlers that sit idle for several seconds with no swap open look like those that wait for a later
 request, so their window goes on doubling, to 128 after 10 s. Requests that wait for a later one of the same owner wait for ever once they fill the memory.
 `keel vm abandon` is the way out.
+
+## Details that the manual leaves out
+Keel admits fewer requests while memory or file descriptors are short. It keeps half as many places again in reserve, so that one
+client cannot shut out the others. Requests that wait for a dead outlet give up their places while another outlet works and
+memory is free. Once it is short, requests pass ahead if they lack some word, such as the bank's name, that all the stuck ones have in their first 2 KiB.
+
+A program may respond first and read the body later. Further requests wait while such bodies take much of the free memory.

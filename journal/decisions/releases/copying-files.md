@@ -45,3 +45,7 @@ The slow copy out was blamed on the order of reading, wrongly: sorting by block 
 With that mended, the sorting did gain: 2.5 to 1.5 s for the small files, and 2.2 to 1.4 s for the tree.
 
 On twelve quieter cores, 100 bytes took 42 ms in and 66 ms out (22 and 44 ms by the API), 64 MiB 0.7 and 0.9 s, and 256 MiB 3.0 and 2.6 s. Refusals past the limit took 15 and 62 ms.
+
+## Details that the manual leaves out
+A copy keeps times in seconds, links and permissions, without set-ID bits, and follows only links in the two paths that it is given. Its files belong to the program's user, and one that the program has open keeps its old content. A VM makes one copy under each `--request`, for life: it passes over the same contents, whatever
+their times and modes, and refuses others. The disk must hold the copy beside the files that it replaces.

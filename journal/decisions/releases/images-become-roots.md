@@ -48,3 +48,6 @@ Three runs each, alternately, of `keel vm create` until the VM is protected, on 
 
 ## Tests
 `tests/test_images.py` and `Layers.*`. No Docker engine was at hand: the tests make Docker's old and new forms from what skopeo writes.
+
+## Details that the manual leaves out
+A bare `ENTRYPOINT` is looked up in `PATH`, and `PATH` and `HOME` have Docker's defaults. A `VOLUME` is a folder on the VM's disk. A job or a worker takes no port from `EXPOSE`. A `--user` keeps its numbers and its `HOME` until you give it again.

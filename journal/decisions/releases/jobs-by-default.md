@@ -46,3 +46,6 @@ is declared safe to end is a worker, so a new secret starts it again.
 | An undeclared program that exits with 0 at `SIGTERM` | The same programs, ended with `--kill` | They must still not run again |
 | An `on-failure` worker is left down when its rollout goes back | It runs again. One with no declaration is left down, and named | Both ends are checked |
 | Jobs that exited with a swap open | They wait for its outcome | Only their set-up differs: the other is no clean end |
+
+## Details that the manual leaves out
+A run without a name gets one that begins with `_`. A run that is replaced while it still waits for `keel vm start` has not started. `keel vm set --kind worker` also starts a program that a restart had ended while it counted as a job, but not one that had ended by itself. `keel apply` fails if a job with a `kind` or a `run` has not started because its VM is stopped. Only `--abort --kill` ends a job in order to go back.

@@ -92,3 +92,11 @@ A host of 0.2.0 lays a root and leaves `KEEL_RELEASE` as it was, so `keel apply`
 | Trust the id once a release is recorded | A restart with no root records the stale id |
 | Always compare the files | Two machines start for each VM in each apply, and a guest that removes a file of its root is restarted every time |
 | **A release says whether its root was laid at level 5** | It inherits that through restarts with no root. Otherwise the API gives no id, and the files are compared |
+
+## Details that the manual leaves out
+Hard links follow the root too. If it parts two names whose file the guest has written, each gets a copy of that.
+Links that the guest made stay, and so do its modes while the root's are unchanged. A changed file always gets a later modification time, so caches such as Python's never hide a change.
+
+Where the VM has a folder and the root a file, the folder stays, unless it holds no data and the restart has `--whole-root`. An apply file's `overwrite` does not bring back the original of a file that the guest had changed. If going back had set that file aside, it is left out.
+
+On going back, a file that the guest only opened for writing goes back too. One that `--overwrite` moved to `/lost+found` comes back with the later release. If the program writes a contested file only as it ends, going back fails, and the later release starts afresh.

@@ -98,3 +98,10 @@ hash, two broken hosts could pass the VM between them for ever.
 It was a wrong guess that this would be enough. A drain sent a VM to the broken host, which handed it back to the drained
 one, and so on: 49 generations in 30 s. So a host now reports that its runner fails, until a guest runs there or for 30 minutes.
 The controller then does not rebalance primaries to it, and chooses it last for a move or a drain. An operator can still name it.
+
+## Details that the manual leaves out
+If new files are lost with the primary and the command is not repeated, the VM keeps its old release. In a rehearsal a service is told that each swap was made, and if it then fails, it is tried again as if no key existed. With `--kill`, the old
+program of a restored or imported copy that has never started does not run at all. Nor does one that has not run since a forced recovery.
+
+A program that has waited 2 s
+for a callee is given other VMs' calls even during a restart, in case one is a call back. A restart's `request` that comes again with another program, other files or other settings gets 409. Files' times do not count. With a restart policy and no files, a copy of the executable takes up some of the VM's memory.

@@ -66,3 +66,6 @@ The old tests asserted what each guess did. All now check one rule (`check_books
 The first form of that check failed on a starved host, in two ways that no kernel can see. Go's client read a response as its timeout fell, and reported the timeout.
 And a program exited with 0 between another thread's read and its booking. Both had been delivered. So the payer's manners that drop calls now book in the step in which
 they read, and `/retry` has a real timeout in place of reading a response and discarding it.
+
+## Details that the manual leaves out
+After a clean end the latest 1,024 outcomes are listed as `read`, or 64 while the guest's memory is full. The next program is not shown them. The response to `?owed` has the whole list, which can be over 1 MiB.

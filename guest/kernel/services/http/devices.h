@@ -1,4 +1,4 @@
-// The VM's inbox and outlet, as HTTP on its own sockets. docs/guide/services.md describes both.
+// The VM's inbox and outlet, as HTTP on its own sockets. See docs/guide/services.md and swaps.md.
 #pragma once
 
 #include <keel/guest.h>
