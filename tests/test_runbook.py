@@ -1,4 +1,4 @@
-"""docs/runbook.md, followed word for word on the folders that `keel init` writes."""
+"""The runbook and the page on upgrades, followed word for word on the folders that `keel init` writes."""
 
 import json
 import os
@@ -21,7 +21,8 @@ HERE = Path(__file__).parent
 HOSTS = [f"h{n}" for n in range(1, 6)]
 MEMBERS = [f"lease{n}" for n in range(1, 4)]
 SECTIONS = {text.split("\n")[0]: re.findall(r"```sh\n(.*?)```", text, re.S)
-            for text in (HERE.parent / "docs/runbook.md").read_text().split("\n## ")[1:]}
+            for page in ("docs/runbook.md", "docs/operations/upgrades.md")
+            for text in (HERE.parent / page).read_text().split("\n## ")[1:]}
 
 
 class Site:

@@ -37,3 +37,19 @@ to the bank's decision.
 
 An instruction without a chain that waits for its key is still timed from its arrival. Timing it from the outcome before
 would hide most of a stall on a hot key, and would change figures that are compared with earlier releases.
+
+## Details that the manual leaves out
+
+The later swaps of a chain are timed from when the guest got the outcome before, so the bank's time to answer does not count as Keel's.
+Nor does it count for a chain that waits behind others on the same key, unless the VM changed hosts meanwhile.
+
+The generator sends each instruction to its VM's primary, and tries the other hosts too if that is silent.
+It leaves at most 1,024 unanswered for each VM, and fewer when the host's credit runs short. Later ones wait their turn, and that wait counts in their latency.
+
+`--chaos` starts a fault of any kind about every 2 s, with up to three faults of hosts at once. Only one disk or lease store
+is emptied, restored or cloned at a time, until every VM has been repaired.
+
+Cause other faults from outside. The bench pings each host and the bank every 100 ms, and counts a silence
+from the last answer. Any of them may lose power and come back. Their clocks need not agree: the pings
+measure each to within half a round trip. Costs come from the hosts' metrics, so they leave out the lease store
+and the runners' memory, and `floor_p99_ms` is that of the bench's own machine.

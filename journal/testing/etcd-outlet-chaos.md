@@ -56,3 +56,7 @@ The load backs off when a VM has 10 s of it open, so that a slow machine passes.
 
 The outlet shares its thread with the inbox, so slowing that thread would slow both sides. The test that slows it on
 purpose puts a relay between the outlet and etcd.
+
+## Details that the manual leaves out
+
+After its faults, the check replays etcd's revision history. Every instruction must have one outcome, in its stream's order, which follows from what its key held and is what its client was told.

@@ -361,3 +361,15 @@ the script assumes three hosts. Without that fault it passed (seed 7302).
 `slow_link` once left a VM silent for 3.07 s. Its guest was changing 64 bytes in each of 5,000 pages. The least window allowed 32 dirty pages an epoch, whatever
 they came to, so 440 KB took 156 epochs at four a round trip. An epoch now takes more pages if the last one's were sparse. The worst silences of eight runs of
 `--fault slow_link --fault-seconds 40` were 1.2 to 3.1 s before, seven of them over 2.4 s, and 0.4 to 2.2 s after.
+
+## Details that the manual leaves out
+
+Five more checks work in the same way. test_service.py breaks the restarts and rollouts of an ordinary Python service,
+and compares its replies and ledger with the bank. In test_payments.py, plain HTTP clients pay through the gateway
+to two HTTPS banks, of which only one has idempotency keys. The banks' own tables must have each payment once, and may lack only those that `keel vm calls` lists as in doubt.
+In test_transfers.py, Go and Python services make transfers of two legs, and retry with keys, while they are restarted and crash.
+Their banks stand behind proxies that give 5xx after paying. Each leg must be paid once, and booked or listed.
+In test_cycles.py, three VMs whose places are all held call each other in cycles, for responses of up to 1 MB. Gateways die on crowds of those,
+and the VMs are cut from each other. Every VM must go on while the gateway is dead, each call must run once, and each answer must be whole.
+In test_tcp_bank.py, clients pay a bank without keys over plain TCP, by tunnels and by a VM's address. No connection may break,
+and the bank must read each order once, from the run that the client and the guest's disk saw.

@@ -56,3 +56,15 @@ run and no one had been told that it would, so the host now deletes the record, 
 The next million gave one more, again of liveness. A claimant was fetching by copy from a source that restarted
 with its clock behind. Passes are numbered by that clock, so the claimant ignored the new ones and the VM missed
 its 3 s. A takeover is now tied to one life of its source, and starts again if that ends.
+
+## Details that the manual leaves out
+
+- In most seeds, faults overlap for several seconds. Each VM must answer within 3 s of their end.
+- In one of eight, single faults and moves hit a healthy cluster. A VM that loses its primary must answer within 3 s, and every other within 0.5 s.
+- In another eighth, one host's link or disk stays poor for 10 s, and requests to other hosts must still be answered within 3 s.
+- Every 19th seed goes on to a ring of two to four services that call each other, with responses of up to 1 MiB, dead gateways and faults.
+  Every request must be answered. Once the faults have ended, no VM with open requests may be silent for 3 s.
+- Every 11th seed goes on to a VM with TCP connections, whose peers' packets are lost, repeated and reordered. None may leave before its commit, and no connection may be reset.
+
+With `--backups`, hosts also run the real sender and overseer. One clock may be wrong, the store fails and loses objects, and half the runs have a forced recovery.
+Whatever a primary calls backed up must restore to exactly that checkpoint, no time may mean a checkpoint from over 6 s after it, and the store must catch up in the end.

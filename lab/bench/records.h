@@ -7,7 +7,7 @@
 
 namespace keel::bench {
 
-// The run comes first, and then its faults, events and instructions. docs/internals/bench.md has the fields.
+// The run comes first, and then its faults, events and instructions. Times are seconds from the run's origin.
 void write_records(const History& history, std::ostream& out);
 
 }  // namespace keel::bench

@@ -1,4 +1,4 @@
-// A workload file, read and checked. docs/internals/bench.md describes each field.
+// A workload file, read and checked. docs/internals/workloads.md lists the fields.
 #pragma once
 
 #include <boost/describe/enum.hpp>

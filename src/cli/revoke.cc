@@ -88,7 +88,7 @@ Result<OtherServers> ask_about_other_servers(EveryHost& hosts, Role revoked) {
 
 // Why a server may still accept the certificate. Empty if none is known to.
 std::string doubt_about(const OtherServers& found, const Json& revocation, Role revoked) {
-  const auto upgrade = [](const std::string& why) { return why + ". Finish the runbook's rolling upgrade"; };
+  const auto upgrade = [](const std::string& why) { return why + ". Finish the rolling upgrade"; };
   if (!found.told) return upgrade("none says whether etcd's members have gates");
   if (!found.bare.empty())
     return upgrade("these etcd members have no gate, and accept the certificate: " + some_of(found.bare));

@@ -40,3 +40,9 @@ tests/test_awaited_replies.py, and `AwaitedReplies` in inbox_test.cc.
 | `test_few_requests_are_in_flight_when_their_replies_are_large` | `test_large_replies_that_follow_a_small_one_outlive_a_failover`, now also with six inboxes |
 | `test_an_overtaken_request_takes_a_new_number_only_if_no_host_can_have_taken_it` | `test_a_request_that_is_too_old_takes_a_new_number_only_if_no_host_can_have_taken_it` |
 | `test_the_timeout_counts_behind_requests_that_wait_for_large_replies` | `test_the_timeout_counts_behind_the_requests_in_flight` |
+
+## Details that the manual leaves out
+
+The first 8 MiB of awaited replies stay among the image's events. The rest go to another table
+(awaited_pages.h), and an event holds each one's position. A request is let in only if that table has
+space for the largest reply to every open request, so a sender that fetches nothing cannot stop the guest.

@@ -99,3 +99,6 @@ Each of `headers` is a credential, unless it is `public`, or is a text that only
 of 8 or more characters, the program gets asterisks in its place. So an outlet with credentials asks for responses that are not compressed.
 
 After a forced recovery or an import, a VM may have forgotten even that it was given an outlet, or that another VM called it, which is why every such VM is held. Only a copy whose original runs in this cluster, and has had no call and no restart since the export, is spared. Two or more silent hosts may still run a VM if it or its original was recovered by force, or the original's name has been reused.
+
+A process remembers each name's last addresses. A new connection uses them at once, while the name is looked up again in the background,
+so a dead name server delays only the first. The addresses are tried in turn, and one goes to the back if its handshake fails or it answers 502, 503 or 504.

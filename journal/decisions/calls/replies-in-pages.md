@@ -5,7 +5,7 @@ A holder kept every name and reply in memory, as events of the state image's jou
 and 5 to 8 s for a host with 60 such VMs. A day of idempotency keys could not fit the journal's 64 MiB at all.
 
 ## What was built
-[The manual](../../../docs/internals/inbox-tables.md) describes it. One class, a log with a linear hash index, holds names, replies and keys. Three needs shaped it.
+[The manual](../../../docs/internals/formats.md#the-inboxs-tables) describes it. One class, a log with a linear hash index, holds names, replies and keys. Three needs shaped it.
 - **A reply cannot wait for a read,** since it arrives in an epoch that must be cut at once. So adding an entry reads nothing, and the index and the names' records catch up later.
 - **A page that is not in memory must never pass for "not there".** A lookup is first rehearsed, and a miss outside a rehearsal is an assertion. The inbox's rules stayed synchronous.
 - **A steady client must not pay for an index.** A number above its name's highest is new, with no lookup. The index is written for 512 replies at a time.
@@ -63,3 +63,15 @@ On 2791659, `gateway_bench --only failover --runs 5` with 1,005,985 keys gave 0.
 | `NotAdopted.IsRebuiltByCopy` | It assumed that no write of a host that is cut off reaches the lease store. The simulator lets one in twenty land, and a shift in the random stream showed that. It now drops them |
 | The simulator's trials | Every third seed gives its VMs room for keys |
 | Two tests of imports | Their exports now have format 3, and a state image of over 64 MiB |
+
+## Details that the manual leaves out
+
+A request is judged as of when it reached its gateway, however long hosts and links have held it since, which the primary asks that gateway's host. So an expired key stays for 150 s, or for
+3 s if its room is needed. A request that is older than a key which has been dropped gets `unavailable`, and does not run.
+When the room is nearly full, and a sixteenth of it has expired behind keys with longer lifetimes, those are moved out of the way.
+
+From level 9, a VM keeps a hash of each retired name and of its owner in a table of its own
+(retired_names.h), at about 50 bytes for each. Only a request under a name that the VM does not know reads it.
+
+A new VM, or one from an old release, has its names and replies among the image's events.
+It moves them to pages in one checkpoint, so a crash leaves them in one place or the other.

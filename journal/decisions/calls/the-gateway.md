@@ -101,3 +101,15 @@ Some proxies sign a token anew for each try. Keel cannot check a signature, so b
 - The token is a JWT whose claims stay the same, apart from its times and `nonce`. If it has a `sub`, then `jti` and Microsoft's `uti`, `aio` and `rh` may differ too.
 
 A copy, a VM that was recovered by force, and one that took its hostname with `--accept-repeats` never give `Keel-May-Have-Run: false` for a key, since they may have missed one. Only `no-http-port`, `busy` and `unavailable` can. A request whose headers cannot be read counts as having a key, and one that only reads counts as having none. In `/readyz?serves=`, the hostname can be empty if only one VM is exposed.
+
+| A request's key | Then |
+|---|---|
+| Is new | It runs, and the key is kept with the reply. A reply which shows that nothing was done frees the key |
+| Is kept, for the same request | It gets that reply, or is told that the request may have run if the program ended first |
+| Is open, for the same request | It waits for the first |
+| Belongs to another request | It is refused with `key_mismatch` |
+| Is new, and the room is full | It is refused with `keys_full`. No key is forgotten early |
+| Is new, and the inbox is full or closed | It is refused with `key_unused` |
+
+Only the last lets a gateway say that nothing has run. It waits for a commit or the lease, since a primary that has been replaced does not know its successor's keys.
+A VM whose record may have a gap refuses without that reason.

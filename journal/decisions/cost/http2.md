@@ -56,3 +56,12 @@ The medians are no worse, and the gain in the tail is within the noise. A ration
 **A flood** of four VMs, at 3.2 and 3.6 times the best goodput, which was 77,000 and 69,000 a second. The worst second kept 87% and 84% of that, where the goal is 90%.
 The other VMs had a p99 of 30 and 33 ms, no request got 429, and nothing failed over. The backlog outlasted those runs, so flood.toml now offers about twice the capacity. That form is yet to be timed.
 On 12 shared cores, at 1.65 times, the figures were 81% and 48 ms, and 11 ms from 3 s after the backlog.
+
+## Details that the manual leaves out
+
+Keel's own clients give a connection of HTTP/1.1 to each upload, download and operator's change. At an HTTPS outlet:
+
+- Only calls with keys, and reads at their outlet, share a connection. After `HTTP_1_1_REQUIRED` none does, until the next SIGHUP.
+- No call waits for a stream, so its permit is asked just before it leaves. If none is free, the host opens another connection.
+- An attempt counts as not sent only after `REFUSED_STREAM`, or a `GOAWAY` below its id. A response is whole only at `END_STREAM`.
+- An attempt that has timed out ends when a later `PING` is answered. After 2 s without that, the host resets the connection.

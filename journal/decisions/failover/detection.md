@@ -96,3 +96,15 @@ Nine idle hosts with 36 VMs, on a loaded machine, in percent of a core; one run 
   whose reads hang while its writes work, is still not noticed.
 - A supervisor's word waits for the runners' memory to be freed, and then for the next beat. It could be sent once they can no longer run, and could wake the receiver.
 - A backup could start its runner when the holder is merely late. That would take about 15 ms from a failover, but add work just when hosts are slow.
+
+## Details that the manual leaves out
+
+A holder asks each host for a pulse of 150 ms to 1.5 s, and `keel_lease_seconds` shows the present value. It is short only while
+nothing has lately been late, in the network or in the holder's own threads (length.cc).
+One backup's past delays count only as far as the other's do. A distant backup's lease is longer by the round trip, and a takeover may begin during that part.
+No lease spans a round trip of over 1.4 s, so a takeover beside such a backup needs a spare.
+
+A holder stops asking for grants from a replica that it cannot hear or send data to, so a half-broken link cannot keep a VM stuck.
+
+A datagram holds its sender's name, a zero byte, a `Beat` in Protobuf, and an HMAC-SHA256 of all that. At each start the sender makes a key for each receiver,
+and sends it in heartbeats. A beat that is no later than the last is ignored. Beats hold only times, counters and ids, and are not encrypted.

@@ -37,3 +37,11 @@ The third loses nothing and reuses the stream's ceiling. It must survive a crash
 3,000 seeds of `ABusyVmLosesTwoReplicasAmidFailovers` cut links at random and then destroy or freeze two members.
 About 500 halted. In the rest, every swap at the bank was in the VM's surviving history. The mutations
 `forked-survivor-trusted` and `given-up-replica-kept` each undo one rule above.
+
+## Details that the manual leaves out
+
+The survivor claims with itself as the only member, and the record keeps that generation as `forced`. Nothing runs until two replicas have joined it.
+A former member with a lower promise cannot claim, and returns only by copy. If the survivor had missed a generation, the record also says `doubted`,
+and the stream accepts no request past the outcomes that the guest has taken.
+
+A running primary does this by itself when both backups have lost their replicas, since it has every commit.

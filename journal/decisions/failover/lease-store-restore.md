@@ -32,3 +32,17 @@ its replicas deleted. Hence one floor for all names, raised before any tombstone
 ## Found on the way
 The runbook's test moves a VM just after it resumes. Its holder still had the answers that had led it to claim, less
 than 700 ms old, so on handing over it claimed the VM straight back. A holder now forgets them.
+
+## Details that the manual leaves out
+
+Whenever a host learns something about its VMs, it raises a serial in its own record and notes that on its disk.
+It breaks the seal if it later finds its serial, another host's life or a VM's record older than it has seen,
+or if the seal is missing or from another etcd cluster. Running VMs then go on, but no host uses a VM's record or begins a life.
+
+A rebuild first has every host stop its guests and hold its replicas still. It gives each VM a record with its two freshest replicas,
+a third member that is out, and a generation 100,000 higher. A seal of the next era then begins a new life on every host, and voids all evidence.
+If one member is damaged or has lost its replica, and another is suspect, all three keep their seats, so that the takeover hears from each.
+If the members were changing, there may be more than three to hear from. Such a VM then waits for a forced recovery, unless the damaged one can show how far its log went.
+A copy's replicas store the ids of the VMs that it has replaced, and a rebuild closes those to requests again.
+
+A host that missed the rebuild may still tell others of a forgotten VM, so a peer's word replaces one VM by another of its name only if one record lists the other as deleted.

@@ -57,3 +57,9 @@ hosts that it has no reason to call, and races with its registration. So the sid
 dialled a host in the last 2.5 s reads its record every 250 ms. That is four batched reads a second from each peer of a dead host.
 
 The protocol knows nothing of racks, so the views and the metric check them, and `vm show` reads its members' records afresh.
+
+## Details that the manual leaves out
+
+Hosts that have not heard of a deletion could still run the VM. So its name is reused only once a quorum of its members have dropped
+their replicas, and any lease has ended. The controller removes a tombstone once every host has shown, twice and an hour apart,
+that it has no replica of that name. One host that is down therefore keeps all tombstones.

@@ -61,3 +61,14 @@ Seed 53402965 failed in one build along the way: a connection did not go on with
 
 ## Resting with a backup down was taken out
 An idle VM that lacked a backup was left alone between heartbeats. With that, a power cut that damaged the other backup's last frames paused the VM in about half the runs of its test, and without it in none of ten. How the two are linked was not found.
+
+## Details that the manual leaves out
+
+Each host keeps a *chart* of every host that shares a VM with it (chart.cc). Since the thread that beats has no other work,
+a busy host still beats on time. A host is *sick* once over a sixth of its beats have been missing or late for 0.3 s. It is not blamed in two cases:
+
+- Fewer than half of the other hosts look well from here. Then the trouble is this host's, or everyone's.
+- Its beats show an innocent cause: its link carries over 768 KiB/s, they waited under 80 ms for a processor, or only UDP is blocked.
+
+From the first bad beat, a host gets only short leases for 0.8 s. If both backups of a VM then find it sick, they fail the VM over, provided that they reach
+the lease store and the outlets, and each other within 24 ms. The old guest runs until its lease is withdrawn, so a claim that fails costs nothing.

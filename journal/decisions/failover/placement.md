@@ -62,3 +62,11 @@ and 14 replicas again 75 s later, 60 of them the wait for calm. That took 14 cop
 A wrong guess: moves and drains first read the whole fleet, as the controller does, because that was the least code.
 On 200 hosts a host with no connections to the others could not make them within a survey's 0.3 s, and took live
 hosts for silent. A command now surveys only the hosts that share a VM with its subject.
+
+## Details that the manual leaves out
+
+Either backup may win a failover, so both keep the memory free. With 30 equal hosts, VMs can fill 50% of the memory on 3 racks, 65% on 5 and 78% on 10.
+A create that does not fit is refused, with the reason. One that names its `--hosts` is not checked, and creates that are under way when the controller
+changes can overfill a host.
+
+What a VM keeps of its calls and replies counts against its hosts' capacity. That can grow by several GiB. If it takes a host beyond its capacity, backups move from there to neighbours in its site that have room.

@@ -91,3 +91,18 @@ finished and the VM ran on. The store then went back again, so the first one's s
 A random mark in the seal would not help, since a snapshot can hold that too. A rebuild now asks every host twice, and stops if one has begun a new life.
 Lives alone were not enough: a host that starts during a rebuild has none, so one that lived and restarted between the two answers looked unchanged. Its era is on
 its disk, and is compared too. A rebuild that is overtaken after the second answers, with the store then put back to its very seal, is still not noticed.
+
+## Details that the manual leaves out
+
+**Positions and lone commits.** A host's record also has a recent position of its store, so a disk that opens at a lower one is known to be old.
+While a member is behind, the holder notes the VM's latest commit with output there too, though no output waits for the note.
+A takeover adopts no log that lacks a noted commit: the VM stays paused instead.
+A later holder notes it again, and a change of members writes the latest commit into the VM's record, so the note stays in sight when its host leaves.
+
+**Out.** When a backup is unreachable and the other two members have every commit, the holder marks it *out* in the record.
+The holder stops counting that member before it writes the mark, so the remaining *pair* has every commit. It counts the member again
+once the mark is known to be removed or, if the lease store is down, once both of the pair have stored that the mark is *void*.
+The same goes for a mark that may or may not have been written.
+
+A damaged member counts as absent if its log is, was or may have been longer than the one to be adopted.
+But the claimant can fetch the end of that log, if its own reaches past the damage.

@@ -63,3 +63,8 @@ two for the room that reading it made.
 | `Resume.MixedWork*` | 21 to 25 s | 9 to 12 s |
 
 What remains of the first is spread thinly over half a million system calls, each of which is a signal and one or two calls of `mprotect`.
+
+## Details that the manual leaves out
+
+The image has a format number. Format 1 has no page table, so the runner makes one as it resumes. Format 3 allows absent pages.
+Format 4 allows pages that are copied on write. An image takes it when its program starts a process.

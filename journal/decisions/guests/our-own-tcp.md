@@ -83,3 +83,34 @@ The control, which does not hold its output, broke in 144 of 150 seeds. In 83 of
 One new test was wrong. It demands that some segment be lost, but 160 large segments at 2% lose none in one run of 25. It now sends 640 at 3%, and two like it send three times as much as they did.
 
 RFC 9293's rules for arriving segments were checked against its text. For RFCs 5681, 6191, 6298, 7323 and 8985 only quoted passages were at hand, and the others rest on memory and on the tests against Linux.
+
+## Where it differs from the standards
+
+| RFC | For | Where Keel differs |
+|---|---|---|
+| 9293 | States, windows, Nagle's rule, keep-alives | The ACK in a recent duplicate counts. Only another small segment holds a small one back. ICMP can end a handshake |
+| 7323, 6191 | Scaling, timestamps, PAWS, reuse of `TIME_WAIT` | |
+| 2018, 2883, 8985 | SACK, and loss detection by RACK with tail probes | A probe waits at least 10 ms, because commits vary |
+| 6582 | Recovery with a peer that has no SACK | |
+| 5681, 6928, 3522 | Reno, the first window, and undoing a needless repeat | Slow start counts all bytes acknowledged, as one ACK may cover a whole checkpoint |
+| 6298 | Timeouts | The least is 200 ms beyond the round trip. After a pause, most of the back-off ends at the first answer |
+| 5961 | Challenge ACKs | They are 100 ms apart on each connection, and are delayed but never dropped |
+| 6528, 6056 | First numbers and ports, from the owner's secret | |
+| 1191 | The path's MTU | It goes no lower than 576. A path that drops large packets with no ICMP is not noticed |
+
+| Rule | Why |
+|---|---|
+| A lone ACK waits 5 ms | A request and its reply then cost one checkpoint |
+| Timeouts count tries: 15 for bytes, and 7 for a SYN | A pause of any length uses up at most one |
+| A round trip longer than the timeout is not measured | This end stood still, which says nothing of the path |
+| There are no SYN cookies. A flood evicts the oldest handshake | With a cookie, a replayed ACK could open a finished connection again, and repeat its request |
+| An ACK of bytes that were never sent aborts the connection | This end has lost some of its past, and could splice another onto the stream |
+| Bytes for which there is no memory are dropped, and the window shuts | Only stored bytes are acknowledged. A peer that is told to wait uses up no tries |
+
+The abort needs a segment that is in the window, and that either echoes one of the connection's timestamps or is less than a send buffer ahead.
+It therefore misses a VM that has gone back by more than a window of input, which is one reason for `abort_all`. A blind attacker who can forge the peer's address and knows both ports
+needs between 2^19 and 2^24 guesses to cause it, against 2^32 for a reset.
+
+A connection takes about 1 KiB. Its buffers begin at 256 KiB each way, grow to 4 MiB, and take memory only while they hold bytes.
+All of them share a budget of 64 MiB, and windows shrink as that runs out. Beyond it each connection may still hold 4 KiB each way, so that stuck ones cannot stop the rest.
+`TIME_WAIT` lasts four minutes, or until 4,096 later connections are in it.

@@ -51,3 +51,9 @@ Each asserted a refusal that is gone.
 
 ## Details that the manual leaves out
 While processes share their addresses, they can have together seven eighths of the VM's mappings. A call that would split one more gets `ENOMEM`. `/proc` has only `self/exe`, `self/maps`, `self/stat`, `self/fd/N` and `PID/stat`, so `ps` does not work. `keel vm core` shows the process that ran last. With `keel/guest.h`, an event goes to whichever process asks next.
+
+A signal to a process is for its first thread, unless that blocks it. A fatal one marks the process as it is sent, and no call of its threads runs again.
+
+A page that two processes want holds one process's bytes, while the kernel's heap has the others'. It is marked *absent* while another process runs, so that a touch
+lets the kernel exchange the two (process_memory.h). Mapped files start absent too, and are read on demand.
+Until either writes a page after `fork`, both read the same one, which is absent only to a write.

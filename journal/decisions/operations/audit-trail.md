@@ -31,3 +31,9 @@ Guests' requests, even from an operator's certificate: a sync for each would dou
 then fill the disks. Arguments and values, because the trail is kept for good and a deleted VM's data must not be.
 
 The header that marks a forwarded request was first believed from anybody. That had been harmless, and would now have kept an operator out of the trail.
+
+## Details that the manual leaves out
+
+A host waits until two racks, or two of three or more sites, have synced the line. After a second it settles for one, so that you can repair a broken cluster.
+
+A request that follows a console with a cursor is not recorded within ten minutes of that certificate's last recorded, successful reading of the same VM.

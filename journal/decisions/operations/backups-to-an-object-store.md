@@ -63,3 +63,29 @@ The first `seal` made five whole copies of an object. With 13 VMs that was 9,300
 ## Requests that a copy had taken
 The independent check restored VMs as the runbook said, and six instructions were paid twice although no client repeated one. Their guests had taken them before the instant, and the originals had paid them after it.
 The ranges were right, but nothing showed the operator those requests. The review now lists them, and a bulk acceptance leaves such VMs held. Keel cannot take one request out of a guest's memory, so the only way not to go on with it is a restart.
+
+## Details that the manual leaves out
+
+Hosts confirm that the store lists each new object and its parent, and an idle VM's last one every 4 s in a folder or 60 s in a bucket. If one is gone they send a new base.
+If a VM's primary cannot find what its sender has stored, the VM shows as behind, and another host sends.
+
+One of a VM's backup hosts sends a *base* with all its pages, and then its checkpoints every 4 s or 8 MiB. It sends a new base once the later objects
+are several times as large as the last. No commit waits for any of this. If the store is unreachable for long, hosts later send only the pages that
+changed, so that period has no instants. If neither backup host can go on from the last object, the primary sends until one can. If all three have restarted, the store stays behind until it has a new base.
+
+Hosts date objects by the middle one of their clocks where they can. If two clocks disagreed and no third was known, the times in the store contradict its order, or a name could mean several VMs, the command refuses and lists the choices. `prune` then keeps all that any of them needs.
+
+A VM's instants are ordered by generation, checkpoint and number. Where two senders stored one checkpoint, the labels and hostnames come from the higher `edition`,
+which is made of the record's generation and revision and of the hostnames' changes. `namesakes` has the ids of the other VMs of that name which the sender knew of, so
+a VM follows those that it lists and that do not list it. Objects of 0.5.0 have neither field, and their VMs are ordered by time.
+`latest_ms` is there only if too few clocks were known to settle the time, and has the latest of them.
+
+A store in a folder may have two kinds of empty file at its top. `.keel-store` marks it as a store, and until then each host leaves a `.keel-greeting-HOST`.
+
+A VM's folder also has empty objects, or *marks*. A prune keeps them.
+
+| Mark | Says |
+|---|---|
+| `0-began-TIME` | When its hosts first saw the VM |
+| `0-ended-TIME-GENERATION-NUMBER-CHECKPOINT` | That one host saw it deleted, and how far it had come. A later generation, or a later checkpoint beyond one further object, shows that it came back. Of several deletions the first counts |
+| `0-deleted-TIME` | The same, as 0.5.0 wrote it. It counts only where there is no `0-ended` |

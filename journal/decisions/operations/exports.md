@@ -31,3 +31,11 @@ slow client does something have to give. Checkpoints wait first, since the other
 Each move reads the VM's remaining leaves twice, 8 MiB for each GiB. On a host that sweeps without pause, moves could follow each other for ever, so a step that
 finds little changed also sends one ordinary leaf. An error in the middle of a stream cannot carry a message, so the answer's head waits for the first 16 MiB,
 and later errors are in the host's log.
+
+## Details that the manual leaves out
+
+Digests and exports read the images as of one checkpoint while the VM runs. An image's digest is the sum, modulo 2^64, of the checksum of each page that is not zeros, seeded
+with the page's number.
+
+An export goes at its client's pace without holding up sweeps (exporter.h). Pages that the guest overwrites meanwhile wait in memory,
+and then in a temporary file. With no room for that it still works, if the client reads as fast as the VM writes. It fails only once checkpoints have waited 10 s for its segments.

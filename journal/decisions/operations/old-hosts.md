@@ -41,3 +41,14 @@ Stored folders would also go stale in two ways. Certificates expire, so they are
 so unpacking writes the new folder's inode into `place`, as if the whole device had been copied.
 
 [The list of replaced tests](../../testing/tests-replaced-in-0.7.0.md#hosts-older-than-060) has each twin, and what runs only on demand.
+
+## The store's older formats
+
+| Format | Release | Difference | Conversion |
+|---|---|---|---|
+| 4 | 0.5.0, 0.6.0 | One data file | At level 9 the other files are made, and then the roots are rewritten. No segment moves |
+| 3 | 0.3.0, 0.4.0 | No twins | The roots are rewritten |
+| 2 | 0.2.0 | Every nonce is 0, and frames hold the keys' checksums | Sweeps rewrite the whole store once, and fill the old segments with zeros |
+| 1 | 0.1.0 | A log and flat image files | The first start copies everything, whatever the level, and needs room for that |
+
+Each conversion begins again after a crash. The files `snapshot-a` and `snapshot-b` hold only the version, so that 0.1.0 refuses a newer store.

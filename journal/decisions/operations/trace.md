@@ -28,3 +28,13 @@ So a VM also keeps the values that it has retired, up to 64 KiB, only to hide th
 ## Load
 A counter for each VM would have made `keel top` wait for a second sample, and given Prometheus 20,000 series. The primary keeps the last two-second window instead, and it rides in the
 report that `vm list` already gathers.
+
+## Details that the manual leaves out
+
+A request's state is `unknown`, with the reason, where the VM has no record of the request but cannot prove that it has not run:
+
+- The VM has no client of that name. An `Idempotency-Key` is not a client's name: use `--key`.
+- The name is a gateway's, which gives each try of a key a new number.
+- The VM is a copy, has been replaced by one, is halted, was recovered by force, or has the name of an earlier VM.
+
+A key that no VM has is `unknown`, and so is every VM that does not answer in 3 s. The present primary remembers the last 16 attempts of each open call, and of 1,024 that are over.

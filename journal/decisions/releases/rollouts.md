@@ -49,3 +49,16 @@ The first VM goes alone, so the division costs nothing where it matters most. A 
 Keel's own 502 needs no statistics if the old program had none: the request may have run, and its client can never learn the outcome.
 
 A handler that never answers gives no errors at all. It is found by its open requests, unless swaps are open too, since then the bank may be the cause.
+
+## Details that the manual leaves out
+
+A file's `safe_to_end` or `kind = "worker"` also declares a running release that has none, if its program, files, arguments, variables, port and outlets stay the same. For any other change, declare that
+
+A VM does not serve if its program has crashed or exited with an error. A service also fails if it has ended, does not listen or pass its health check within
+`start_within_s`, answers none of its open requests for 30 s, or gives mostly 5xx.
+
+A program that the command has started must do better. It fails if its policy has to restart it, or if it gives clearly more errors than the old one did.
+If a program is silent because it waits for an outlet, the command does not blame it, and exits with 5 after 30 s.
+
+While a rollout is unfinished, any file that gives those VMs other releases or sizes is refused with the reason `other_rollout`, even the old file. A repeat and `--abort` take over from one that is still running, which can then change nothing more.
+Nor can a command change or prune a VM that a later one has declared, even if it was still waiting for your answer then.

@@ -101,3 +101,18 @@ joined, before or after. The list of pages to ship now has no cap in a braked pa
 
 A floor on the guest's rate was not built: with any floor, a large enough VM never finishes. One guess was wrong: that the replica fell
 off because the log was kept from what it had applied, not from what it held. Changing that made no difference, and was undone.
+
+## Details that the manual leaves out
+
+Each shipment names the checkpoint at which its pages were read. The replica refuses pages that are older than what it has applied,
+and applying the log over newer ones is harmless. Log and pages share the link equally, so one pass is enough, however fast the guest writes.
+
+A host sends four copies at once, within `copy_mib_per_s`, except that a copy on which a commit waits has no limit.
+
+A replica with a bad page stops taking the log, but keeps it and still votes. It asks the VM's other hosts for the page by its recorded checksum.
+A checksum names the content, so any replica may answer, even one that is behind or damaged elsewhere.
+If the checksum is lost too, or the page has changed since, a peer gives the page as of a committed checkpoint that both logs have.
+A replica whose log has holes first asks for those checkpoints, which any host that still has them in its log may supply.
+
+Only when nobody has the page or the checkpoint is the replica repaired by a copy. Half a copy passes its checksums too, so a replica on which a copy has begun never declares itself mended.
+A backup also rejects a checkpoint that fails its checksum, and a holder whose own copy is damaged too gives the VM up.

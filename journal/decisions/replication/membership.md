@@ -39,3 +39,7 @@ the VM works towards it, so no operation has an owner that can die.
 Every host watching every record would send 400 claims to 180 hosts, 72,000 events, in the middle of a rack
 failover. Instead a fence carries the record, a writer tells the few hosts concerned, and a host that doubts
 its copy reads it again. A stale copy costs one failed swap.
+
+## Details that the manual leaves out
+
+A takeover that finds a proposal with no outcome must hear from a majority of the new members too: the newcomer, both members that stay if neither is suspect, or all three old ones.

@@ -80,3 +80,17 @@ whether the smaller first window adds to it was not measured. `brownout.toml` ga
 - A path that is new has a lease of 1 s for its first 5 s, so a takeover that needs a fresh stand-in or an emptied backup takes at least that.
 - A guest can be 24 MiB ahead of a backup at the moment that it turns slow. At 5 MiB/s that is more than 3 s, if the primary dies before the pace has worked it off.
 - A backup that has lost its seat and cannot keep up is copied again and again, until the controller keeps the stand-in.
+
+## Details that the manual leaves out
+
+A VM has one stand-in at a time. If it needs a second, the first is kept for good, and the controller names new spares.
+
+When several hosts fall silent together, stand-ins and marks wait for 1.3 s, so that the lease store serves the claims first.
+
+A stand-in that is still being filled is marked out, so it helps a takeover's quorum but no output rests on half a copy.
+
+If the VM's other backup is lost too, or is slow beside a lost one, the stand-in stays at once, and a second is called.
+
+VMs with the fewest current replicas are repaired first. A repair may use the memory that is kept for failovers, but never puts two replicas on one rack.
+
+A primary that is cut from the lease store hands its VM over once a repair is due. If no backup would do, it stays, and reaches the store through one of them.

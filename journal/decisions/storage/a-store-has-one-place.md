@@ -58,3 +58,8 @@ The old ones asked a host to vote from a bare folder, or from a folder that it h
 
 Three faults that swapped a copied folder in now restore its files in place, so that they still reach the protocol: one in test_old_disks.py, and two in tests/independent/mistakes.py.
 In tests/independent/volumes.py, hosts without their volumes, or with each other's, now wait where they used to run or exit.
+
+## Details that the manual leaves out
+
+An adopted store keeps its votes if evidence shows that it has all that the host acknowledged,
+or if it is a folder that the host left for a disk of another id, and has not used since. Any other keeps its data, and votes once a primary has repaired it.

@@ -100,3 +100,12 @@ On ca6a8c5 the same machines lost power five times during 120 s of `power-loss.t
 The bench's checks passed for 57,308 instructions, with `outage_s` 1.59. The cuts drop the event logs' unsynced lines, so they do not show whether a disk was renewed.
 
 `keel-sim --first 5000001 --seeds 1000000` had 11 failures on af562a9: ten from the lost log above, and [one rebuild](../foundations/lives.md#a-rebuild-that-outlived-another). It had none on 3796eee.
+
+## Details that the manual leaves out
+
+The counter is a random 64-bit nonce and the address. A new nonce is drawn for each segment and at each start, so no keystream is used twice,
+even in a copy of the directory that goes on writing. That does not cover two copies of a running daemon's memory.
+
+An unreadable block counts as damaged only if it keeps failing while a root can be read, since the whole disk may be briefly out of reach.
+
+A copy of a data file that was made while it was being written can pass a start with old bytes in it. Those pages fail their checksums when they are read.
