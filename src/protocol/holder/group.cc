@@ -371,15 +371,6 @@ bool Group::fully_protected() const {
          });
 }
 
-bool Group::at_rest() const {
-  const CheckpointNumber last = log_.last().number;
-  return feed_.committed == last && !feed_.urgent && std::ranges::all_of(followers_, [&](const auto& named) {
-           const Follower& follower = named.second;
-           return (follower.feeder && follower.feeder->vote() && follower.feeder->applied() == last) ||
-                  context_.now() - follower.peer->heard_at > flow::kAbsent;
-         });
-}
-
 WaitStages Group::stages_of(CheckpointNumber number, Time arrived) const {
   const Time now = context_.now();
   const Time cut = log_.pushed_at(number);

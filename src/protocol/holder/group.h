@@ -107,7 +107,6 @@ class Group {
   // leaves the other two well, so their fitness does not show that.
   bool is_much_slower(const HostId& host) const;
   bool fully_protected() const;
-  bool at_rest() const;  // A majority has applied all of the log, and the other hosts have fallen silent.
   // For a request that arrived then, and that this checkpoint's commit has just released.
   WaitStages stages_of(CheckpointNumber number, Time arrived) const;
   std::vector<FollowerStatus> describe() const;

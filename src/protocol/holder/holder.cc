@@ -42,9 +42,9 @@ bool Holder::at_rest() const {
   const auto wanted = [&](const Member& member) {
     return std::ranges::count(record.goal.hosts, member.host) > 0;
   };
-  return !must_claim_again() && protected_ && !paused_ && group_.at_rest() && !leaving_ &&
-         !context_.leaving && !record.goal.primary && !record.goal.stand_in && !membership_.changing() &&
-         std::ranges::all_of(record.members, wanted);
+  return !must_claim_again() && protected_ && !paused_ && group_.log().base() == group_.log().last() &&
+         !leaving_ && !context_.leaving && !record.goal.primary && !record.goal.stand_in &&
+         !membership_.changing() && std::ranges::all_of(record.members, wanted);
 }
 
 void Holder::on_promise() {

@@ -29,7 +29,7 @@ class Holder {
   void tick();
   void advance();
 
-  // It has nothing to send to any host that answers, and no reason to change.
+  // Protected, with all of its log applied everywhere, and no reason to change.
   bool at_rest() const;
 
   void on_record(const VmRecord& record);
