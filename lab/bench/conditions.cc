@@ -108,13 +108,15 @@ bool Conditions::has_quorum(const Placement& placement, Seconds time) const {
 }
 
 bool Conditions::alone_on_bad_link(const Placement& placement, Seconds time) const {
-  const auto slowed = [&](const std::string& host) {
+  const auto is_sick = [&](const std::string& host) {
     return std::ranges::any_of(faults_, [&](const FaultRecord& fault) {
       return fault.kind == FaultKind::slow_net && fault.at <= time && time < fault.healed + kClaiming &&
-             has(fault.servers, host);
+             !fault.groups.empty() && has(fault.groups.front(), host);
     });
   };
-  return slowed(placement.primary) && !std::ranges::all_of(placement.members, slowed);
+  return is_sick(placement.primary) && std::ranges::none_of(placement.members, [&](const std::string& host) {
+           return host != placement.primary && is_sick(host);
+         });
 }
 
 bool Conditions::lost_majority(const Placement& placement, Seconds from, Seconds to) const {

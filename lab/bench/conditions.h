@@ -24,7 +24,7 @@ class Conditions {
   // Whether the primary had been killed by `to`, or since `from` was cut from its majority or ended by a
   // rebuild.
   bool lost_majority(const Placement& placement, Seconds from, Seconds to) const;
-  // Whether a fault had slowed the primary's link, and not that of every member.
+  // Whether a slow link had made the primary sick, and neither backup.
   bool alone_on_bad_link(const Placement& placement, Seconds time) const;
 
  private:

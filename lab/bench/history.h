@@ -73,7 +73,7 @@ struct FaultRecord {
   Seconds sure = 0;  // It had certainly taken effect by then.
   Seconds healed = kNever;
   Names servers;              // Hosts, lease store members or the bank. For a move: from and to.
-  std::vector<Names> groups;  // Of a partition.
+  std::vector<Names> groups;  // A partition's sides. Or one, of the hosts that a slow link makes sick.
   std::vector<VmIndex> vms;   // That a move or a drain moves.
   Seconds done = kNever;      // When they had all moved.
 };

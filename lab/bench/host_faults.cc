@@ -38,6 +38,15 @@ cluster::Fault as_fault(const FaultPlan& plan, const Names& servers, const std::
   }
 }
 
+// At least as bad as the links of a sick host, in docs/internals/leases.md.
+bool makes_sick(const FaultPlan& plan) {
+  constexpr double kLoss = 1.0 / 6;
+  constexpr double kMegabits = 6;
+  constexpr double kDelayMs = 32;  // Each way.
+  return plan.kind == FaultKind::slow_net &&
+         (plan.loss >= kLoss || (plan.mbit_s > 0 && plan.mbit_s <= kMegabits) || plan.delay_ms >= kDelayMs);
+}
+
 }  // namespace
 
 Result<> HostFaults::can_inject(const Site& site, const FaultPlan& plan) {
@@ -114,6 +123,7 @@ Result<> HostFaults::strike(const FaultPlan& plan, const Names& servers, std::ve
   const Result<cluster::Injected> injected = local.inject(fault);
   if (!injected) return pass_on(injected);
 
+  if (makes_sick(plan)) sides = {servers};
   FaultRecord& record = stage_.faults.emplace_back(FaultRecord{.kind = plan.kind,
                                                                .at = stage_.timeline.clock().of(injected->at),
                                                                .sure = stage_.now(),

@@ -282,6 +282,16 @@ TEST_F(ReportTest, AFailoverIsNeedlessUnlessThePrimaryWasCutFromBothBackups) {
   EXPECT_EQ(report()["needless_failovers"], 0);
 }
 
+TEST_F(ReportTest, OrItAloneWasOnALinkThatMakesAHostSick) {
+  fail_over(11);
+  fault(FaultKind::slow_net, 10, 20, {"h1"});
+  EXPECT_EQ(report()["needless_failovers"], 1);
+  fault(FaultKind::slow_net, 10, 20, {"h1"}, {{"h1"}});
+  EXPECT_EQ(report()["needless_failovers"], 0);
+  fault(FaultKind::slow_net, 10, 20, {"h3"}, {{"h3"}});
+  EXPECT_EQ(report()["needless_failovers"], 1);
+}
+
 TEST_F(ReportTest, AMoveCountsItsLongestGapUnlessAFaultHitIt) {
   history.faults.push_back({FaultKind::move, 10, 10, 10.1, {"h1", "h6"}, {}, {0}, 10.1});
   for (const Seconds decided : {10.002, 10.004, 10.024, 10.025}) settle(0, 10.001, decided, true);
