@@ -116,6 +116,15 @@ TEST_F(CallOutcomes, ASenderThatDiesAfterAMoveIsAwaitedForASecond) {
   EXPECT_EQ(told(order, 1s), kInDoubt);
 }
 
+TEST_F(CallOutcomes, SoIsOneWhoseDaemonRestartsAfterAMove) {
+  const uint32_t order = slow_call({});
+  ASSERT_TRUE(move_to(B));
+  wait(300ms);
+  A.crash();
+  A.start();
+  EXPECT_EQ(told(order, 1s), kInDoubt);
+}
+
 TEST_F(CallOutcomes, MovesAwayFromAllWhoKnewTheSenderLeaveNoDoubt) {
   const uint32_t order = slow_call({}, 14s);
   for (Host* host : {&D, &E, &B, &D, &E}) {

@@ -64,6 +64,7 @@ void Calls::resume() {
   for (const auto& [id, call] : book_.all()) {
     if (call.stage == CallStage::open) {
       begin(call);
+      note_life_of_sender(call);
       schedule(id, context_.now());
       if (call.pause > 0s) routes_[call.outlet] = {.pause = call.pause, .pause_ends = context_.now()};
       if (call.key_is_programs && !may_have_arrived(call)) unchecked_.insert(id);

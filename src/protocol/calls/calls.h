@@ -256,6 +256,8 @@ class Calls final : public Device {
 
   // calls_reports.cc
   void note_earlier_senders();
+  void note_life_of_sender(const Call& call);
+  bool has_restarted(const HostId& sender) const;
   Time silent_at(const CallSender& sender, bool report_follows) const;
   void keep_until_commit(const Call& call, const Attempt& attempt);
   void leave_flights();
@@ -317,6 +319,7 @@ class Calls final : public Device {
   std::deque<CallReport> uncommitted_;
   size_t uncommitted_uncut_ = 0;
   std::map<Generation, Time> reported_at_;  // When each earlier sender last showed that it will report.
+  std::map<HostId, Life> senders_lives_;    // When this holder began.
   std::map<Generation, std::pair<CallSender, size_t>> unheard_;  // With the callers that wait for each.
   CallLanes lanes_;
   AttemptLog attempts_;

@@ -75,6 +75,17 @@ std::optional<Time> Calls::awaits_report_until(const Call& call) const {
   return context_.now() < until ? std::optional(until) : std::nullopt;
 }
 
+void Calls::note_life_of_sender(const Call& call) {
+  if (call.senders.empty()) return;
+  const auto peer = context_.peers.find(call.senders.back().host);
+  if (peer != context_.peers.end() && peer->second.life) senders_lives_[peer->first] = peer->second.life;
+}
+
+bool Calls::has_restarted(const HostId& sender) const {
+  const auto known = senders_lives_.find(sender);
+  return known != senders_lives_.end() && context_.peers.at(sender).life > known->second;
+}
+
 // A host whose daemon has restarted is heard, and has nothing to report. So its other signs of life put this
 // off only once it is known to have something. On a full link, only its grants' datagrams may be prompt.
 Time Calls::silent_at(const CallSender& sender, bool report_follows) const {
@@ -82,7 +93,7 @@ Time Calls::silent_at(const CallSender& sender, bool report_follows) const {
   const bool was_heard = peer != context_.peers.end() && peer->second.heard_at != kLongAgo;
   const auto reported = reported_at_.find(sender.generation);
   const Time since = reported != reported_at_.end() ? reported->second : began_;
-  if (!was_heard) return since + kReportWait;
+  if (!was_heard || has_restarted(sender.host)) return since + kReportWait;
   const Time host_silent_at = peer->second.heard_at + kReportWait;
   if (reported == reported_at_.end() && !report_follows)
     return std::clamp(host_silent_at, since + kLeastReportWait, since + kReportWait);
