@@ -261,7 +261,9 @@ def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_c
     cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
     cluster.dev("kill", "h3")
     cluster.send("vm", "count")
-    time.sleep(1)
+    # Only the newest frame is to be damaged. h2 writes one when h3 is marked, and a probe a second later.
+    wait_for(lambda: cluster.events(kind="member_out", host="h1"), "h3 to be marked")
+    time.sleep(0.25)
     folder = Path(cluster.servers["h2"]["data"])
     before = read_data(folder)
     cluster.send("vm", "count")
