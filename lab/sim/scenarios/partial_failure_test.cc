@@ -11,9 +11,10 @@ constexpr uint64_t kTwoMegabits = 250'000;
 // A holds five VMs, whose backups are spread over the other hosts. The parameter is the seed.
 class PartialFailure : public ScenarioWith<uint64_t> {
  protected:
-  PartialFailure()
+  explicit PartialFailure(bool controller = false)
       : ScenarioWith({.seed = GetParam(),
                       .through_wire = false,
+                      .controller = controller,
                       .habits = {.places = 256},
                       .store = {.scrub_bytes_per_s = 0}}) {}
 
@@ -182,6 +183,31 @@ TEST_P(PartialFailure, LinksThatAllLosePacketsMoveNothing) {
   for (Host& host : world.hosts)
     world.network.impair(host.index, {.loss = 0.05 * static_cast<double>(GetParam())});
   expect_no_failover();
+}
+
+// A, B and C each hold a VM and back up the other two. So as A falls sick, B and C turn to spares for its
+// seats, and begin to hear beats from hosts of which they know nothing.
+class PartialFailureBesideSpares : public PartialFailure {
+ protected:
+  PartialFailureBesideSpares() : PartialFailure(/*controller=*/true) {}
+
+  void SetUp() override {
+    Scenario::SetUp();
+    launch(vms.emplace_back("of-b"), {B.name, C.name, A.name}, {256, 32});
+    launch(vms.emplace_back("of-c"), {C.name, A.name, B.name}, {256, 32});
+    wait(12s + world.sim.random.between(0ms, 1s));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Each, PartialFailureBesideSpares, testing::Range<uint64_t>(1, 4));
+
+TEST_P(PartialFailureBesideSpares, ThePrimarysLinkLosesTwoPacketsInFive) {
+  world.network.impair(A.index, {.loss = 0.4});
+  expect_back_in_a_second();
+}
+
+TEST_P(PartialFailureBesideSpares, ThePrimarysLinkCarriesTwoMegabits) {
+  world.network.impair(A.index, {.bytes_per_s = kTwoMegabits});
+  expect_back_in_a_second(2);
 }
 
 }  // namespace

@@ -31,8 +31,13 @@ constexpr Duration kLoadLasts = 100ms;
 void Chart::heard(const Beat& beat, Time now) {
   Signs& signs = signs_ ? *signs_ : signs_.emplace(Signs{});
   const Duration gap = beat.sent_at - std::exchange(sent_at_, beat.sent_at);
-  if (gap > kMissedBeat) signs.missed += 1 + (gap - kMissedBeat) / timing::kBeat;
-  // Nothing is known of what came before an absence, so the first beat after it is no one's fault.
+  // The first beat after an absence is neither missed nor late. Such are those of the spares that are asked
+  // just as another host falls sick, and they must not make the trouble look like everyone's.
+  if (!in_touch(now)) {
+    usual_age_.reset();
+  } else if (gap > kMissedBeat) {
+    signs.missed += 1 + (gap - kMissedBeat) / timing::kBeat;
+  }
   signs.excused = signs.excused || !beat.has_no_excuse || !in_touch(now);
   signs.loaded = beat.loaded;
   heard_at_ = now;

@@ -91,6 +91,7 @@ void Pulse::examine_all(Time now) {
   size_t well = 0;
   for (auto& [host, path] : paths_) {
     path.chart.examine(path.record.answered_for(), now);
+    if (now - path.needed_at > kLinger / 2) continue;  // Its beats may end at any time, for no fault.
     in_touch += path.chart.in_touch(now) ? 1 : 0;
     well += path.chart.condition(now) == Condition::well ? 1 : 0;
   }
