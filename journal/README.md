@@ -212,3 +212,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The second reading of 0.7.0's tests](testing/the-second-reading-of-0.7.0s-tests.md)
 - [The check of OAuth and keys](testing/the-check-of-oauth-and-keys.md)
 - [Ten programs against the rule for ending](testing/ten-programs-against-the-rule-for-ending.md)
+- [A newcomer's trial of 0.7.0](testing/a-newcomers-trial.md)

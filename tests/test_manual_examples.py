@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 from contextlib import nullcontext
 
@@ -149,6 +150,23 @@ def test_images_and_processes(local, teller, tmp_path):
     local("docker() { cat shop-2.tar; }", *guide("images"))
     assert show(local, "shop")["program"]["env"]["DATABASE"] == "live"
     assert "migrated" in local("keel vm delete shop", *guide("processes"), "keel vm logs shop")
+
+
+def test_redis_through_a_tunnel(local, tmp_path):
+    # The package redis-server only adds this link, and a service.
+    server = tmp_path / "redis-server"
+    server.symlink_to("/usr/bin/redis-check-rdb")
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        port = unused.getsockname()[1]
+    example = guide("connections")[0].replace("/usr/bin/redis-server", str(server))
+    *create, connect = example.replace("16379", str(port)).splitlines()
+    local(*create, f"{connect} &", "tunnel=$!", "trap 'kill $tunnel' EXIT",
+          until(f"redis-cli -p {port} ping"), f"redis-cli -p {port} -r 100 incr n > counts",
+          "keel vm restart cache --root redis 2> refusal || true",
+          f"keel vm restart cache --program {server}")
+    assert (tmp_path / "counts").read_text().split() == [str(n) for n in range(1, 101)]
+    assert "give --program, even if it is unchanged" in (tmp_path / "refusal").read_text()
+    assert re.search(rf"^program +{re.escape(str(server))}$", local("keel vm show cache"), re.M)
 
 
 def test_the_gateway(local):

@@ -149,7 +149,7 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
     const Json& program = now.at("program");
     if (state == "running" && !program.is_null() && !program.at("up") && options.spec.up_after != Duration{})
       return program.value("http", Json()).is_null()
-                 ? "waiting for the program to ask for input"
+                 ? "waiting for the program to come up (see --up-after)"
                  : "waiting for the program to listen on port " + word(program.at("http"));
     if (and_protected && !now.at("protected")) return "waiting for three current replicas";
     return kDone;
@@ -240,7 +240,7 @@ Result<Json> go_back(ApiClient& api, const Json& vm, const Options& options, Res
 Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command, Options& options,
                         RestartOptions manner) {
   if (command.count("--program") == 0 && !options.has_image())
-    return fail(Errc::invalid, "give --program, --image, --back or --release");
+    return fail(Errc::invalid, "give --program, even if it is unchanged, or --image, --back or --release");
   if (!options.root_options.overwrite.empty() && !options.brings_files())
     return fail(Errc::invalid, "--overwrite requires --root, --image, --back or --release");
   if (!options.keep.empty()) return fail(Errc::invalid, "--keep requires --back or --release");

@@ -114,10 +114,13 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
   const auto argv = split_arguments(url_unescape(program.value("argv", "")));
   std::vector<std::string> arguments = argv.value_or(std::vector<std::string>{});
   std::ranges::transform(arguments, arguments.begin(), shell_word);
-  const std::string name = program.at("name");
+  std::vector<std::string> facts;
+  if (const std::string name = program.at("name"); !name.empty()) facts.push_back(shell_word(name));
+  // A release that came as changes to a root has no digest but the root's.
+  if (const Json& digest = program.at("sha256"); !is_blank(digest)) facts.push_back("sha256 " + word(digest));
+  if (!program.at("up")) facts.emplace_back("not up");
   std::vector<std::vector<std::string>> rows{
-      {"program", fmt::format("{}sha256 {}{}", name.empty() ? "" : shell_word(name) + ", ",
-                              word(program.at("sha256")), program.at("up") ? "" : ", not up")},
+      {"program", fmt::to_string(fmt::join(facts, ", "))},
       {"arguments", arguments.empty() ? "none" : fmt::to_string(fmt::join(arguments, " "))}};
   if (const Json root = program.value("root", Json()); !root.is_null()) rows.push_back({"root", word(root)});
   Json variables = program.value("env", Json::object());

@@ -80,7 +80,8 @@ Connection* Device::dial(const Ends& ends, const tcp::Segment& segment) {
     if (tunnel == nullptr) {
       // The tunnel may be between two hosts, so the guest is left to try again.
       dial_trouble_ =
-          fmt::format("the guest dialled {}, but no tunnel is open for it", to_text(rule->target));
+          fmt::format("the guest dialled {}, but no tunnel is open for it; see `keel connect --reverse`",
+                      to_text(rule->target));
       return nullptr;
     }
     permit.tunnel = *tunnel;

@@ -437,7 +437,9 @@ TEST_F(NetworkDevice, ADialWaitsForATunnelAndTakesTheNewest) {
   attach({5, "client:stranger"}, kNear);
   EXPECT_THAT(emit({syn}), IsEmpty());
   EXPECT_THAT(delivered(), IsEmpty());
-  EXPECT_EQ(device().trouble(), "the guest dialled queue.example:5672, but no tunnel is open for it");
+  EXPECT_EQ(device().trouble(),
+            "the guest dialled queue.example:5672, but no tunnel is open for it; "
+            "see `keel connect --reverse`");
   attach({9, "operator:ann"}, kFar);
   now_ += 1s;
   attach(kTunnel, kNear);
