@@ -202,7 +202,7 @@ def test_a_vm_that_went_back_uses_no_later_rule_until_it_is_accepted(start_clust
     cluster.keel("vm", "set", "cache", listen=6379)
     vm = cluster.wait_for_vm("cache", lambda vm: "accept cache --calls" in vm["reason"])
     assert vm["state"] == "running"
-    assert "does not hear" in refusal(tunnel(cluster, "cache", 6379).__enter__).message
+    assert "`keel vm accept --calls`" in refusal(tunnel(cluster, "cache", 6379).__enter__).message
     assert refusal(cluster.keel, "vm", "accept", "cache").code == 3
     cluster.keel("vm", "accept", "cache", calls=True, beside_original=goes_back_by == "recovery")
     with tunnel(cluster, "cache", 6379) as way:

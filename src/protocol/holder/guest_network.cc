@@ -68,6 +68,8 @@ bool GuestNetwork::take(Epoch& epoch, Secrets& /*secrets*/) {
 void GuestNetwork::tick(bool /*guest_runs*/) {
   follow_rules();
   device_->tick();
+  // Of rules that are withheld it announces none, so that an edge can tell a tunnel why it is refused.
+  if (basis_.rules.empty() && !tenure_.record().goal.network.empty()) device_->announce_if_due();
 }
 
 // The guest of a VM that is stopped or held runs only to end, and is given no more work.

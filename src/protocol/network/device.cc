@@ -81,9 +81,13 @@ void Device::tick() {
   const Time now = hooks_.now();
   names_.tick(now);
   std::erase_if(tunnels_, [&](const auto& each) { return now - each.second.heard_at > kAttachmentLasts; });
-  const bool is_due = now - announced_at_ >= (tunnels_.empty() ? kAnnounceEvery : kAnnounceToTunnelsEvery);
+  if (!filter_.rules().empty()) announce_if_due();
+}
+
+void Device::announce_if_due() {
+  const Duration period = tunnels_.empty() ? kAnnounceEvery : kAnnounceToTunnelsEvery;
   // A primary that is cut off would otherwise keep the tunnels of its own host from going to its heir.
-  if (is_due && !filter_.rules().empty() && hooks_.is_leased()) announce();
+  if (hooks_.now() - announced_at_ >= period && hooks_.is_leased()) announce();
 }
 
 void Device::announce() {

@@ -49,6 +49,8 @@ class Device {
   // Resets the connections that it does not allow.
   void set_filter(Filter filter);
   void tick();
+  // `tick` does this while there are rules. A VM that has none is not heard of.
+  void announce_if_due();
 
   // Before the first of these and after the second, packets for the guest are dropped in silence.
   void guest_started();

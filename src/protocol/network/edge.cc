@@ -129,6 +129,12 @@ Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth)
   if (found == vms_.end() || hooks_.now() - found->second.announced_at > kTunnelsRefusedAfter)
     return unheard();
   Vm& vm = found->second;
+  // The command tries again, since the acceptance may be on its way here.
+  if (vm.filter.rules().empty()) {
+    return fail(Errc::unavailable,
+                "the VM may not use its rules yet. After an import, a restore or a recovery, that takes "
+                "`keel vm accept --calls`");
+  }
   if (const Result<> allowed = vm.filter.check_tunnel(attachment.tunnel.holder, attachment.uses); !allowed)
     return pass_on(allowed);
   close_tunnels(vm, [&](const Tunnel& each) -> Result<> {
