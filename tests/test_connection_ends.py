@@ -241,6 +241,31 @@ def test_a_forced_recovery_holds_the_vm_and_ends_its_connections(start_cluster):
         assert any("was cut" in loss for loss in losses(c)) and bank.paid == paid
 
 
+def test_a_restore_holds_the_vm_and_ends_its_connections(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    with talking(c, "pay") as connection:
+        Bank(connection).await_payment()
+        paid_by = c.vm("till")["committed"]
+        c.wait_for_vm("till", lambda vm: vm["backup"] and (vm["backup"]["checkpoint"] or 0) >= paid_by)
+        c.keel("vm", "delete", "till", accept_loss=True)
+    restoring = keel(c, "backup", "restore", "till", "--store", c.directory / "backups",
+                     "--key", c.directory / "backup.key")
+    assert restoring.returncode == REFUSED, restoring.stderr
+    c.wait_for_vm("till", lambda vm: vm["protected"] and "could repeat any call" in vm["reason"])
+    with bank_for(c, "till") as server:
+        assert keel(c, "vm", "start", "till").returncode == REFUSED
+        assert c.vm("till")["state"] == "halted"
+        assert c.keel("vm", "connections", "till")["connections"] == []
+        assert not c.keel("vm", "accept", "till", "1-", "--calls")["held"]
+        keel(c, "vm", "start", "till")
+        assert c.wait_for_vm("till", lambda vm: vm["exit"])["exit"]["code"] == 1
+        assert b"failed: ECONNRESET" in c.call("GET", "/v1/vms/till/console").body
+        assert any(BANK in loss and "was cut" in loss for loss in losses(c)), losses(c)
+        server.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            server.accept()
+
+
 def test_redis_saves_100_mb_and_has_them_after_a_restart(c, tmp_path):
     def ask(command):
         with socket.create_connection(way.ports[6379], 60) as connection:

@@ -343,6 +343,23 @@ TEST_F(GuestNetwork, AResumeSendsWhatWasLostAndOnlyNewConnectionsGetANewAddress)
   EXPECT_EQ(theirs()->status().ends.remote.address, kOurs + 9);
 }
 
+// While its ring is full, the runner holds the whole guest.
+TEST_F(GuestNetwork, AnHourInWhichTheGuestIsHeldOnlyDelaysPackets) {
+  open();
+  socket->write("held");
+  now += 1h;
+  settle();
+  EXPECT_EQ(theirs().received, "held");
+
+  is_cut = true;
+  socket->write(" again");
+  pass(100ms);
+  is_cut = false;
+  now += 1h;
+  settle();
+  EXPECT_EQ(theirs().received, "held again");
+}
+
 TEST_F(GuestNetwork, BytesThatOutlastTheirConnectionAreLostOnlyIfTheProgramNeverReadsThem) {
   for (const bool reads : {true, false}) {
     open();

@@ -122,6 +122,23 @@ TEST_F(Outside, AnEchoOutlivesCrashesAndMoves) {
   EXPECT_TRUE(client.received == bytes);
 }
 
+// The runner holds a guest that may cut no epoch, so its kernel never meets a full ring.
+TEST_F(Outside, AGuestThatIsHeldOnlyDelaysItsPackets) {
+  start_ending({"peek", "write", "hang"});
+  let_peer_read();
+  run_for(50ms);
+  vm->window = 0;
+  vm->send_pace();
+  theirs()->write("go");
+  run_for(1s);  // The least timeout is 0.2 s.
+  EXPECT_EQ(theirs().received, "");
+  vm->window = 16;
+  vm->send_pace();
+  ASSERT_TRUE(run_until([this] { return theirs().received.size() >= kWritten; })) << vm->console;
+  expect_all_written();
+  EXPECT_FALSE(theirs()->failure());
+}
+
 TEST_F(Outside, AProgramLearnsAtOnceThatANameOrAnAddressIsNotAllowed) {
   for (const auto& [host, error] : {std::pair{"other.example", "Name or service not known"},
                                     {"10.9.0.2", "connect failed: ECONNREFUSED"}}) {
