@@ -312,7 +312,23 @@ void discarded_draft(uint64_t forks) {
   forks != 0 ? static_cast<void>(status_of(start_child(discard))) : discard();
 }
 
-const Scenarios kScenarios{
-    {"random-mixture", random_mixture}, {"renewed-view", renewed_view}, {"discarded-draft", discarded_draft}};
+// Only in a VM, which has 32 MiB. Linux allows both mappings.
+void oversized(uint64_t) {
+  constexpr size_t kTiB = size_t{1} << 40;
+  constexpr size_t kFileSize = 64 << 20;
+  const int file = make_file("table", kFileSize);
+  for (int tries = 0; tries < 2; ++tries) {
+    show("8 TiB", error_of(map(nullptr, 8 * kTiB, PROT_NONE, kZeros | MAP_NORESERVE)));
+    for (const int flags : {MAP_SHARED, MAP_PRIVATE | MAP_NORESERVE})
+      show("file", error_of(map(nullptr, kFileSize, PROT_READ, flags, file)));
+  }
+  show("3 TiB", error_of(map(nullptr, 3 * kTiB, PROT_NONE, kZeros | MAP_NORESERVE)));
+  show("part", error_of(map(nullptr, kFileSize / 16, PROT_READ, MAP_SHARED, file, kFileSize / 2)));
+}
+
+const Scenarios kScenarios{{"oversized", oversized},
+                           {"random-mixture", random_mixture},
+                           {"renewed-view", renewed_view},
+                           {"discarded-draft", discarded_draft}};
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kReadWrite = kMapped | PROT_READ | PROT_WRITE;
 constexpr PageRun kFirst2GiB{0, page_of(2 * GiB)};
+constexpr uint64_t kLinuxsAddresses = uint64_t{1} << 47;
 constexpr uint64_t kProtSem = 8;  // Linux accepts and ignores it.
 
 bool aligned(uint64_t address) { return address % kPageSize == 0; }
@@ -135,11 +136,19 @@ int64_t MemoryCalls::brk(uint64_t end, uint64_t heap_start, uint64_t& heap_end) 
   return static_cast<int64_t>(heap_end);
 }
 
+// Programs that find out how much they can reserve try again and again, so only the first gets a note.
+int64_t MemoryCalls::refuse_vast(uint64_t size) {
+  if (size < kLinuxsAddresses && !std::exchange(refused_vast_, true))
+    guest_.note("refused a mapping of %lu GiB: a guest can reserve under 4 TiB in all", size / GiB);
+  return -ENOMEM;
+}
+
 int64_t MemoryCalls::mmap(uint64_t address, uint64_t size, uint64_t protection, uint64_t flags) {
   const uint64_t type = flags & MAP_TYPE;
   const bool fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   if (size == 0 || (type != MAP_PRIVATE && type != MAP_SHARED) || (fixed && !aligned(address)))
     return -EINVAL;
+  if (size > address_of(kEndOfReservations - space_.sparse().first)) return refuse_vast(size);
   if (!in_address_space(fixed ? address : 0, size) || space_.full() || (flags & MAP_HUGETLB) != 0) {
     return -ENOMEM;
   }

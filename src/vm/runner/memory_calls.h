@@ -29,6 +29,7 @@ class MemoryCalls {
 
  private:
   bool affordable(PageRun run) const;
+  int64_t refuse_vast(uint64_t size);
   bool may_replace(PageRun run) const;
   std::optional<PageRun> find_place(uint32_t count, bool sparse) const;
   template <class Use>
@@ -46,6 +47,7 @@ class MemoryCalls {
   Scheduler& scheduler_;
   Memory& memory_ = guest_.memory;
   const AddressSpace& space_ = memory_.space();
+  bool refused_vast_ = false;
 };
 
 }  // namespace keel::vm

@@ -154,13 +154,21 @@ int64_t map_contested(uint64_t address, size_t size, uint32_t kind, int flags) {
 
 int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int descriptor, uint64_t offset) {
   if (offset % kPageSize != 0) return -EINVAL;
-  DiskFile* file = (flags & MAP_ANONYMOUS) != 0 ? nullptr : &file_at<DiskFile>(descriptor, ENODEV);
-  if (file != nullptr) {
-    const bool writes = (flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0;
-    if (!file->can_read() || (writes && !file->can_write())) return -EACCES;
-    if (!S_ISREG(file->status().st_mode)) return -ENODEV;
+  if ((flags & MAP_ANONYMOUS) != 0) return map_pages(address, size, protection, flags, nullptr, offset);
+  auto& file = file_at<DiskFile>(descriptor, ENODEV);
+  const bool writes = (flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0;
+  if (!file.can_read() || (writes && !file.can_write())) return -EACCES;
+  if (!S_ISREG(file.status().st_mode)) return -ENODEV;
+  int64_t result = 0;
+  try {
+    result = map_pages(address, size, protection, flags, &file, offset);
+  } catch (const Failure& failure) {
+    result = -failure.error;
   }
-  return map_pages(address, size, protection, flags, file, offset);
+  // Linux would page such a file in and out, so the program's author does not expect this error.
+  if (result == -ENOMEM && size > keel_memory_size())
+    return refuse("a mapping of a file that is larger than the VM's memory", ENOMEM);
+  return result;
 }
 
 // A page has one address, so processes that write to the same part of a file must use the same mapping.

@@ -37,6 +37,17 @@ TEST_P(ProcessMemory, ANewMappingShowsWhatWasStoredThroughAnother) {
   EXPECT_EQ(expect_as_on_linux("renewed-view"), 0);
 }
 
+TEST_P(ProcessMemory, TheConsoleSaysWhyAnOversizedMappingIsRefused) {
+  const std::string console = run_in_vm("oversized", 0).console;
+  EXPECT_THAT(console, testing::StartsWith(
+                           "keel: refused a mapping of 8192 GiB: a guest can reserve under 4 TiB in all\n"));
+  EXPECT_THAT(console,
+              testing::HasSubstr("keel: refused a mapping of a file that is larger than the VM's memory"));
+  const std::string refused = "8 TiB = 12\nfile = 12\nfile = 12\n";
+  EXPECT_EQ(std::regex_replace(console, std::regex("keel: refused.*\n"), ""),
+            refused + refused + "3 TiB = 0\npart = 0\ndone\n");
+}
+
 TEST_P(ProcessMemory, ADraftThatCannotBeDiscardedIsRefused) {
   for (const int forks : {0, 1}) {
     const std::string console = run_in_vm("discarded-draft", forks).console;
