@@ -3,6 +3,7 @@ keel_library(keel_protocol
     calls/attempt_log.cc
     calls/call_book.cc
     calls/call_clock.cc
+    calls/call_cycles.cc
     calls/call_kind.cc
     calls/call_pages.cc
     calls/call_print.cc
@@ -19,6 +20,7 @@ keel_library(keel_protocol
     calls/calls_tracing.cc
     calls/service_reply.cc
     calls/vm_calls.cc
+    calls/wait_graph.cc
     devices/awaited_pages.cc
     devices/clients.cc
     devices/console.cc
@@ -77,6 +79,7 @@ keel_library(keel_protocol
     holder/reception.cc
     holder/reception_operators.cc
     holder/recruiter.cc
+    holder/request_words.cc
     holder/restart.cc
     holder/restart_ending.cc
     holder/restart_starting.cc
@@ -160,6 +163,7 @@ keel_test(protocol_test
     calls/call_kind_test.cc
     calls/call_print_test.cc
     calls/call_text_test.cc
+    calls/wait_graph_test.cc
     devices/awaited_pages_test.cc
     devices/console_test.cc
     devices/debts_test.cc

@@ -24,6 +24,7 @@
 #include "protocol/calls/call_pages.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/calls/vm_calls.h"
+#include "protocol/calls/wait_graph.h"
 #include "protocol/devices/debts.h"
 #include "protocol/devices/device.h"
 
@@ -47,6 +48,7 @@ class Calls final : public Device {
     std::function<void(CallAnswer)> deliver;
     std::function<void()> cut;
     std::function<void(EventKind, const std::string&)> note;
+    std::function<bool()> is_crowded;  // Then other VMs' answers wait for `give_answer`.
     Bulkhead bulkhead;
   };
 
@@ -84,9 +86,13 @@ class Calls final : public Device {
   size_t awaiting_silent_senders() const;
 
   // calls_to_vms.cc
-  std::vector<std::string> awaited_at_vms() const;  // The callee of each.
-  std::string callee_at(size_t outlet) const;       // Empty if that leads to no VM.
-  bool may_fill_an_outlet() const;                  // That leads to a VM.
+  std::vector<Waits::Item> awaited_at_vms() const;  // With those whose answers are withheld.
+  // Such a call is as if its answer were still on the way. Each is given by its number above.
+  std::vector<uint64_t> withheld() const;
+  bool withholds_any() const { return !withheld_.empty(); }
+  void give_answer(uint64_t number);
+  std::string callee_at(size_t outlet) const;  // Empty if that leads to no VM.
+  bool may_fill_an_outlet() const;             // That leads to a VM.
   bool has_room_at(const std::string& callee) const;
   Time last_end_at(const std::string& callee) const;
   // Those whose replies a callee may drop, once all that is recorded by now has been committed.
@@ -317,6 +323,7 @@ class Calls final : public Device {
   std::map<Generation, std::pair<CallSender, size_t>> unheard_;  // With the callers that wait for each.
   CallLanes lanes_;
   AttemptLog attempts_;
+  std::map<uint64_t, std::pair<CallId, Attempt>> withheld_;
   std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;
   std::set<std::string> unreached_;  // Outlets at which the latest attempt found no connection.
   uint64_t last_number_ = 0;

@@ -92,6 +92,7 @@ void Calls::close(CallId id) {
   if (!closed) return;
   attempts_.close(id);
   due_.erase({closed.mapped().due, id});
+  withheld_.erase(inbox_number(closed.mapped().sent_as.value_or(id)));
   if (closed.mapped().flight) closed.mapped().flight->on_end = nullptr;
   const Call& call = *book_.find(id);
   Route& route = routes_[call.outlet];

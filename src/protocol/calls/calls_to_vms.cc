@@ -106,7 +106,9 @@ void Calls::on_reply(const Call& call, ServiceReply reply) {
       Attempt answer{.delivery = Delivery::answered,
                      .status = static_cast<uint32_t>(reply.status),
                      .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)};
-      return on_attempt(call.id, std::move(answer));
+      if (call.callers.empty() || !hooks_.is_crowded()) return on_attempt(call.id, std::move(answer));
+      withheld_[number_at_callee(call.id)] = {call.id, std::move(answer)};
+      return;
     }
     case ServiceReply::Kind::not_run:
       return on_not_run(call, "needs a restart before it can take calls");
@@ -194,14 +196,24 @@ void Calls::end_with(const Call& call, CallError error, std::string_view what_ca
   end_without_effect(call, error, why);
 }
 
-std::vector<std::string> Calls::awaited_at_vms() const {
-  std::vector<std::string> awaited;
+std::vector<Waits::Item> Calls::awaited_at_vms() const {
+  std::vector<Waits::Item> awaited;
   for (const auto& [id, open] : open_) {
     const Call& call = *book_.find(id);
     if (call.is_to_vm() && !call.callers.empty() && open.state != Open::State::answered)
-      awaited.push_back(call.callee);
+      awaited.push_back({call.callee, number_at_callee(id), open.since});
   }
   return awaited;
+}
+
+std::vector<uint64_t> Calls::withheld() const {
+  const auto numbers = std::views::keys(withheld_);
+  return {numbers.begin(), numbers.end()};
+}
+
+void Calls::give_answer(uint64_t number) {
+  if (auto answer = withheld_.extract(number); answer && !handed_over_)
+    on_attempt(answer.mapped().first, std::move(answer.mapped().second));
 }
 
 std::string Calls::callee_at(size_t outlet) const {

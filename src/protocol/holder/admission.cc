@@ -23,7 +23,7 @@ Admission::Admission(Tenure& tenure, const OutputCommit& output, Guest& guest, I
       streams_(streams),
       calls_(calls),
       holds_requests_(std::move(holds_requests)),
-      loans_(tenure.context, inbox, calls,
+      loans_(tenure.context, tenure.meta().name, inbox, calls,
              {.places = [this] { return places(); },
               .deliver = [this](GuestInput input) { guest_.deliver(std::move(input)); },
               .turned_away = [this](uint64_t ticket) { tenure_.activity.abandoned({ticket}); }}) {}
@@ -36,6 +36,10 @@ void Admission::tick() {
                                                                             : running);
 
   const DeviceState& state = tenure_.state();
+  if (state.open.empty() && guest_.vitals()) {
+    const Places now = places();
+    used_at_rest_ = now.memory_bytes - std::min(now.memory_bytes, now.free_bytes);
+  }
   note_dead_outlets(tells);
   if (inbox_.has_waiting()) overtake();
   if (needs_guard() && !tenure_.handing_over && tenure_.serves_http() && declared_concurrency(state) == 0 &&
@@ -106,7 +110,7 @@ void Admission::note_outputs(const Epoch& epoch) {
     overtaking_.note_call(call, tenure_.state());
     if (call.ticket == kernel_notes::kTicket) loans_.note_held(call);
   }
-  if (!epoch.replies.empty()) loans_.note_reply();
+  for (const GuestReply& reply : epoch.replies) loans_.note_reply(reply.ticket);
 }
 
 Places Admission::places() const {
@@ -119,6 +123,7 @@ Places Admission::places() const {
   for (const auto& [outlet, stream] : state.streams) places.open_swaps += stream.swaps.size();
   places.at_dead_outlets = overtaking_.stuck_at_most(state);
   places.at_silent_hosts = calls_.awaiting_silent_senders();
+  places.used_at_rest = used_at_rest_;
   return places;
 }
 

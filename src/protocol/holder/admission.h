@@ -25,6 +25,7 @@ class Admission {
   void note_outputs(const Epoch& epoch);  // Before the devices take them.
 
   Places places() const;
+  Waits waits() const { return loans_.waits(); }
   std::string why_requests_wait() const;  // Empty unless one has waited for a place or for memory.
 
  private:
@@ -42,6 +43,7 @@ class Admission {
   const std::function<bool()> holds_requests_;
   Overtaking overtaking_;
   Loans loans_;
+  uint64_t used_at_rest_ = 0;                // As in Places.
   std::optional<Time> callee_silent_since_;  // While requests are held.
 };
 

@@ -29,7 +29,11 @@ void Overtaking::note_taken(const GuestRequest& request, Time now) {
   if (dead_.outputs > 0) see(request).taken_at = now;
 }
 
-Overtaking::Seen& Overtaking::see(const GuestRequest& request) { return seen_[request.ticket]; }
+Overtaking::Seen& Overtaking::see(const GuestRequest& request) {
+  const auto [seen, is_new] = seen_.try_emplace(request.ticket);
+  if (is_new) seen->second.words = words_of(request.body);
+  return seen->second;
+}
 
 uint64_t Overtaking::stuck_at_most(const DeviceState& state) const {
   if (dead_.outputs == 0) return 0;
@@ -39,16 +43,23 @@ uint64_t Overtaking::stuck_at_most(const DeviceState& state) const {
 
 std::vector<GuestRequest> Overtaking::give(Inbox& inbox, const Places& places, Time now) {
   if (places.at_dead_outlets == 0) return {};
+  CommonWords stuck;
   uint64_t recent = places.untaken;
   for (const auto& [ticket, seen] : seen_) {
-    if (seen.taken_at && now - *seen.taken_at < kStandstill) ++recent;
+    if (seen.taken_at) now - *seen.taken_at >= kStandstill ? stuck.add(seen.words) : void(++recent);
   }
   const uint64_t open = inbox.open_requests() - inbox.untaken_requests() + places.untaken;
   const uint64_t at_work = fills_an_outlet_ ? recent : std::max(recent, open - places.at_dead_outlets);
 
-  const GuestRequest& latest = *std::ranges::max(inbox.waiting_requests(), {}, &GuestRequest::ticket);
-  if (recent > 0 || !places.lets_overtake(inbox.demand_with(latest), at_work)) return {};
-  return {inbox.give_ahead(latest)};
+  std::vector<GuestRequest> given;
+  for (const GuestRequest* request : inbox.waiting_requests()) {
+    // With nothing to go by, one request shows the way.
+    if (stuck.has_any_request() ? stuck.missing_from(see(*request).words) == 0 : recent + given.size() > 0)
+      continue;
+    if (!places.lets_overtake(inbox.demand_with(*request), at_work + given.size())) break;
+    given.push_back(inbox.give_ahead(*request));
+  }
+  return given;
 }
 
 }  // namespace keel

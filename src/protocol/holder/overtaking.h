@@ -1,11 +1,15 @@
 // Lets requests for a working outlet pass those for a dead one, once those have filled a service.
 //
-// The memory that is left goes to the latest request, and to another after each deadline.
+// A request that the program has accepted cannot be taken back, so the memory that is left must not go to
+// more of the same. It goes only to a request that lacks a word which all the stuck ones have
+// (request_words.h). If that gets stuck too, the word is common no longer. So wrong guesses soon end, however
+// many requests wait.
 #pragma once
 
 #include <bitset>
 
 #include "protocol/holder/places.h"
+#include "protocol/holder/request_words.h"
 
 namespace keel {
 
@@ -28,6 +32,7 @@ class Overtaking {
 
  private:
   struct Seen {
+    RequestWords words;
     std::optional<Time> taken_at;
   };
 

@@ -100,11 +100,51 @@ bool Places::lets_overtake(const Demand& demand, uint64_t at_work) const {
 
 uint64_t Places::with_loans() const { return count() + std::max(count(), kFewestLoans); }
 
-bool Places::lend(const Demand& demand) const {
-  const uint64_t each =
-      (memory_bytes - std::min(memory_bytes, free_bytes)) / std::max<uint64_t>(demand.all.requests - 1, 1);
-  return demand.all.requests <= with_loans() &&
-         std::min(each, memory_bytes / with_loans()) + kRequestBytes + 2 * demand.size <= free_bytes;
+// A borrower that waits may hold the lock that all at work are waiting for, so one place is kept for its
+// answer.
+uint64_t Places::spare(const Occupancy& occupancy) const {
+  const auto [lenders, at_work, borrowers_wait] = occupancy;
+  const uint64_t left = with_loans() - std::min(with_loans(), lenders + at_work + (borrowers_wait ? 1 : 0));
+  return at_work == 0 ? std::max<uint64_t>(left, 1) : left;
+}
+
+// Loans go one at a time, so that the free memory shows what the last one took.
+bool Places::lend(const Demand& demand, const Plea& plea) const {
+  if (untaken > 0 || plea.need == Need::none || spare(plea.occupancy) == 0) return false;
+  // Locks can hide that a ring needs this call, so in the end it gets in with less memory to spare.
+  if (plea.standstill >= kLongStandstill && has_memory_to_lend(demand, Need::knot)) return true;
+  return earns_loan(demand, plea) && has_memory_to_lend(demand, plea.need);
+}
+
+bool Places::earns_loan(const Demand& demand, const Plea& plea) const {
+  const auto [need, occupancy, standstill] = plea;
+  if (need >= Need::call_back || standstill >= kStandstill) return true;
+  if (occupancy.at_work > 0 && !has_memory(demand)) return false;
+  return held(demand) <=
+         (need == Need::suspected ? with_loans() : std::min(count() + occupancy.lenders, with_loans()));
+}
+
+bool Places::has_memory_to_lend(const Demand& demand, Need need) const {
+  const uint64_t open = std::max<uint64_t>(demand.all.requests - 1, 1);
+  const uint64_t used = memory_bytes - std::min(memory_bytes, free_bytes);
+  // Requests take no more on average than all that is in use. A caller's only one is spared that, as above.
+  uint64_t each = demand.own.requests == 1 ? 0 : used / open;
+  if (has_place(demand)) each = std::min(each, demand.size * kBodyCopies);
+  // The call would otherwise be refused, so what the program keeps for itself must not count.
+  if (need == Need::knot)
+    each = std::min(each, std::max(share(), (used - std::min(used, used_at_rest)) / open));
+  // Requests that wait must leave enough for them to finish: half of what the program leaves to requests.
+  const uint64_t reserve = (memory_bytes - std::min(used, used_at_rest)) / 2;
+  if (is_crowded(open + 1)) each = std::max({each, share(), need == Need::knot ? 0 : reserve});
+  return each + kRequestBytes + 2 * demand.size <= free_bytes;
+}
+
+// Those that have resumed may be waiting for a lock that the next one holds.
+uint64_t Places::may_resume(uint64_t at_work, uint64_t resumed, uint64_t bytes, Duration standstill) const {
+  const uint64_t most = std::min(with_loans(), free_bytes / share());
+  if (std::max(at_work, resumed) < most) return most - std::max(at_work, resumed);
+  return resumed == 0 || (standstill >= kLongStandstill && bytes / resumed + kRequestBytes <= free_bytes) ? 1
+                                                                                                          : 0;
 }
 
 }  // namespace keel

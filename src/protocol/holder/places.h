@@ -3,6 +3,7 @@
 // declares the number. journal/decisions/guests/concurrency-is-a-number.md has the reasons.
 #pragma once
 
+#include "protocol/calls/wait_graph.h"
 #include "protocol/devices/inbox.h"
 
 namespace keel {
@@ -22,6 +23,21 @@ device::Extension guard_event(bool guarded);
 inline constexpr Duration kStandstill = 1s;
 inline constexpr Duration kLongStandstill = 5s;
 
+// A service's open requests, by what they wait for (holder/loans.h).
+struct Occupancy {
+  uint64_t lenders =
+      0;  // They have places of their own, and wait for calls to VMs. Their answers never wait.
+  uint64_t at_work = 0;         // They wait for no such call.
+  bool borrowers_wait = false;  // For such calls. They need places again for their answers.
+};
+
+// Why another VM's call should get in beyond the concurrency.
+struct Plea {
+  Need need = Need::none;
+  Occupancy occupancy;
+  Duration standstill{};
+};
+
 // A service as it is at one moment.
 struct Places {
   uint32_t declared = 0;
@@ -31,7 +47,8 @@ struct Places {
   uint64_t at_dead_outlets = 0;
   bool guarded = false;
   uint64_t open_swaps = 0;
-  uint64_t untaken = 0;  // Requests that it has been given.
+  uint64_t untaken = 0;       // Requests that it has been given.
+  uint64_t used_at_rest = 0;  // Of its memory, when it last had no request.
   // Requests that may be waiting to hear what a crashed primary did with their calls.
   uint64_t at_silent_hosts = 0;
 
@@ -43,10 +60,21 @@ struct Places {
   bool lets_overtake(const Demand& demand, uint64_t at_work) const;
 
   uint64_t with_loans() const;  // The manual asks for memory for so many requests.
-  bool lend(const Demand& demand) const;
+  // How many more may be at work. No loan or answer goes beyond this, since a request that waits for a lock
+  // looks like one that has yet to take its memory.
+  uint64_t spare(const Occupancy& occupancy) const;
+  bool lend(const Demand& demand, const Plea& plea) const;
+  // Then borrowers' answers wait, since all the requests could not be at work together.
+  bool is_crowded(uint64_t open) const { return open > with_loans(); }
+  // How many the memory lets have theirs. Of those that have, `resumed` are open, and have taken `bytes`
+  // since.
+  uint64_t may_resume(uint64_t at_work, uint64_t resumed, uint64_t bytes, Duration standstill) const;
 
  private:
   bool passes_guard(const Demand& demand) const;
+  bool earns_loan(const Demand& demand, const Plea& plea) const;
+  bool has_memory_to_lend(const Demand& demand, Need need) const;
+  uint64_t share() const { return std::max<uint64_t>(memory_bytes / with_loans(), 1); }
   uint64_t held(const Demand& demand) const;
 };
 

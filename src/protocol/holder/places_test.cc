@@ -59,6 +59,67 @@ TEST(PlacesTest, AGuardedServiceGetsMoreThanEightOnlyWhileMuchIsFree) {
   EXPECT_EQ(given(places), 16);
 }
 
+TEST(PlacesTest, EachCallLendsOnePlaceAndAStandstillAnother) {
+  Places places{0, 64 * MiB, 50 * MiB};
+  const Demand nineteenth{.all = {19}, .own = {3}, .waited = 1s};
+  EXPECT_TRUE(places.lend(nineteenth, {Need::possible, {3, 15}}));
+  EXPECT_FALSE(places.lend(nineteenth, {Need::possible, {2, 16}}));
+  EXPECT_TRUE(places.lend(nineteenth, {Need::possible, {2, 16}, 1s}));
+  EXPECT_FALSE(places.lend(nineteenth, {Need::none, {0, 18}, 1s}));
+  EXPECT_FALSE(places.lend({.all = {33}, .own = {33}}, {Need::possible, {32}}));
+  places.untaken = 1;
+  EXPECT_FALSE(places.lend(nineteenth, {Need::possible, {3, 15}, 1s}));
+}
+
+TEST(PlacesTest, ALoanNeedsAsMuchMemoryAsTheOpenRequestsMayHaveTakenEach) {
+  const Places places{2, 64 * MiB, 20 * MiB};
+  EXPECT_FALSE(places.lend({.all = {3}, .own = {2}}, {Need::possible, {2}}));
+  EXPECT_TRUE(places.lend({.all = {3}, .own = {1}}, {Need::possible, {2}}));
+  EXPECT_TRUE(places.lend({.all = {4}, .own = {2}}, {Need::possible, {3}}));
+}
+
+TEST(PlacesTest, ACallBackWaitsForNoStandstillWithinTheLimit) {
+  const Places places{2, 64 * MiB, 50 * MiB};
+  const Demand twentieth{.all = {20}, .own = {18}};
+  EXPECT_TRUE(places.lend(twentieth, {Need::call_back, {2, 2}}));
+  EXPECT_FALSE(places.lend(twentieth, {Need::call_back, {2, 3}}));
+}
+
+TEST(PlacesTest, NoStandstillPutsMoreToWorkThanTheMemoryIsFor) {
+  const Places places{2, 64 * MiB, 63 * MiB};
+  for (const Need need : {Need::possible, Need::suspected, Need::call_back}) {
+    EXPECT_TRUE(places.lend({.all = {5}, .own = {3}}, {need, {0, 4}, 1s}));
+    EXPECT_FALSE(places.lend({.all = {6}, .own = {4}}, {need, {0, 5}, 1h}));
+    EXPECT_FALSE(places.lend({.all = {6}, .own = {4}}, {need, {2, 3}, 1h}));  // Their answers may come.
+    EXPECT_FALSE(places.lend({.all = {6}, .own = {4}}, {need, {0, 4, true}, 1h}));
+  }
+}
+
+TEST(PlacesTest, AfterALongStandstillALoanNeedsOnlyOneShareOfTheMemory) {
+  Places places{2, 64 * MiB, 20 * MiB};
+  const Demand twentieth{.all = {20}, .own = {18}};
+  EXPECT_FALSE(places.lend(twentieth, {Need::possible, {2, 1}, 5s - 1ms}));
+  EXPECT_TRUE(places.lend(twentieth, {Need::possible, {2, 1}, 5s}));
+  EXPECT_FALSE(places.lend(twentieth, {Need::none, {2, 1}, 1h}));
+  places.free_bytes = 12 * MiB;
+  EXPECT_FALSE(places.lend(twentieth, {Need::possible, {2, 1}, 1h}));
+}
+
+TEST(PlacesTest, AKnotIsNotRefusedForMemoryThatTheProgramKeepsAnyway) {
+  Places places{2, 64 * MiB, 20 * MiB};
+  EXPECT_FALSE(places.lend({.all = {3}, .own = {2}}, {Need::knot}));
+  places.used_at_rest = 43 * MiB;
+  EXPECT_TRUE(places.lend({.all = {3}, .own = {2}}, {Need::knot}));
+}
+
+TEST(PlacesTest, BorrowersResumeOnlyAsTheMemoryAllowsButAlwaysOne) {
+  EXPECT_EQ((Places{2, 60 * MiB, 50 * MiB}.may_resume(1, 0, 0, 0s)), 3);
+  const Places full{2, 60 * MiB, 6 * MiB};
+  EXPECT_EQ(full.may_resume(0, 4, 44 * MiB, 1h), 0);
+  EXPECT_EQ(full.may_resume(4, 4, 1 * MiB, kLongStandstill), 1);
+  EXPECT_EQ(full.may_resume(2, 0, 0, 0s), 1);
+}
+
 TEST(PlacesTest, TheNumberIsStoredWithTheVm) {
   DeviceState state;
   state.apply(concurrency_event(300));

@@ -16,6 +16,7 @@ void Primary::submit(Submission submission, Callback<std::string> done,
 void Primary::route(Submission submission, Callback<std::string> done,
                     std::function<bool()> caller_has_left) {
   if (output_.is_full()) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (asks_for_waits(submission)) return done(encode_waits(leased() ? admission_->waits() : Waits{}));
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
   if (is_copys_question(submission)) {
     return reception_.trace(
