@@ -2,7 +2,7 @@
 
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from urllib.parse import urlencode
 
 import pytest
@@ -57,12 +57,12 @@ def test_busy_vms_that_call_each_other_answer_every_request(c, program):  # noqa
     for vm in other:
         c.keel("vm", "create", vm, program=program, http=8080, memory=64, outlet=other[vm])
 
-    def transfer(vm):
+    def transfer(vm, timeout=15):
         """It calls the other VM, which calls back. That last request calls no outlet."""
         order = ""
         for outlet in ("none", vm, other[vm]):
             order = json.dumps({"method": "POST", "path": f"/{outlet}/?{next(c.numbers)}", "body": order})
-        return reply_to(c, vm, f"branch{next(c.numbers)}/1", order.encode(), timeout=15)
+        return reply_to(c, vm, f"branch{next(c.numbers)}/1", order.encode(), timeout=timeout)
 
     for reply in map(transfer, other):
         assert reply and reply.status == 200 and parsed(reply.body).status == 200
@@ -70,11 +70,14 @@ def test_busy_vms_that_call_each_other_answer_every_request(c, program):  # noqa
     with ThreadPoolExecutor(len(burst)) as pool:
         for vm in other:  # So that the requests come together, however slowly the clients start.
             c.keel("vm", "stop", vm)
-        replies = pool.map(transfer, burst)
+        replies = [pool.submit(transfer, vm, timeout=90) for vm in burst]
         time.sleep(2)
+        deadline = time.monotonic() + 10
         for vm in other:
             c.keel("vm", "start", vm)
-        assert list(replies).count(None) == 0
+        assert len(wait(replies, deadline - time.monotonic()).not_done) == 0
+    for reply in replies:
+        assert reply.result().status == 200 and parsed(reply.result().body).status == 200
 
 
 @pytest.mark.parametrize("size, hops, concurrency", [(2, 5, 1), (3, 1, 2), (4, 4, 2)])
