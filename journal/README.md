@@ -121,6 +121,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Batches to the bank overlap](decisions/calls/bank-batches.md)
 - [Written means made, and an outcome is owed until it is had](decisions/calls/written-means-made.md)
 - [Calls between VMs](decisions/calls/calls-between-vms.md)
+- [A fixed reserve for rings of calls](decisions/calls/a-fixed-reserve-for-rings.md)
 - [Calls to services that nothing fences](decisions/calls/calls-to-https-services.md)
 - [A request names its VM, and no number runs twice](decisions/calls/a-request-names-its-vm.md)
 - [Whose a client's name is, and names that are used once](decisions/calls/client-names.md)

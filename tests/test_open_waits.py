@@ -1,10 +1,15 @@
 """Keel cannot see what a request waits for inside its program."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from urllib.parse import urlencode
 
 from open_bugs import open_bug
 from test_call_cycles import Ring, courier  # noqa: F401
+from test_open_services import reply_to
+from test_services import parsed
+from test_slow_rings import ringer  # noqa: F401
 from test_waiting_work import crowd_of, dead_outlet, london, open_requests, payments, program  # noqa: F401
 
 
@@ -26,6 +31,19 @@ def test_a_chain_that_can_never_fit_is_refused_though_it_holds_a_lock(steady_clu
         finally:
             for vm in ring.vms:
                 c.keel("vm", "delete", vm, accept_loss=True)
+
+
+@open_bug("a batch and the sleeping handlers that it brings in pass for one long chain", race=True)
+def test_a_batch_whose_calls_back_sleep_before_they_take_memory_does_not_end_its_service(
+        steady_cluster, ringer):  # noqa: F811
+    """Each takes 11 MiB, and the store has memory for five. The batch calls just after each has come."""
+    c = steady_cluster
+    store, front = Ring(c, ringer, 2, "--memory", 96, "--concurrency", 2).vms
+    c.keel("vm", "set", front, concurrency=64)
+    question = f"/{front}/{store}/slow?dear&n={int(time.time()) + 4}"
+    reply = reply_to(c, store, "batch/1", timeout=30, path="/batch?" + urlencode({"n": 12, "path": question}))
+    assert c.vm(store)["state"] == "running"
+    assert reply and parsed(reply.body).body == b"map[200:12]"
 
 
 @open_bug("payments for a dead outlet hold up one for another that has all their words")

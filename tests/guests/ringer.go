@@ -1,6 +1,6 @@
 // /batch?n=&path=  makes n calls of 1 MiB, 100 ms apart, and counts their statuses.
 // /cache?n=        keeps n MiB for good.
-// /slow?n=         answers at the Unix time n.
+// /slow?n=         answers at the Unix time n. With &dear, it then first takes 11 MiB for a second.
 // /OUTLET/REST     calls /REST at that outlet, with the same query. / is answered at once.
 package main
 
@@ -31,6 +31,14 @@ func post(path string, size int) int {
 	return response.StatusCode
 }
 
+func hold(mib int) []byte {
+	sheet := must(syscall.Mmap(-1, 0, mib<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
+	for i := 0; i < len(sheet); i += 4096 {
+		sheet[i] = 1
+	}
+	return sheet
+}
+
 func serve(w http.ResponseWriter, r *http.Request) {
 	n, _ := strconv.Atoi(r.URL.Query().Get("n"))
 	must(io.Copy(io.Discard, r.Body))
@@ -47,12 +55,13 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 		fmt.Fprint(w, seen)
 	case "/cache":
-		cache := must(syscall.Mmap(-1, 0, n<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
-		for i := 0; i < len(cache); i += 4096 {
-			cache[i] = 1
-		}
+		hold(n)
 	case "/slow":
 		time.Sleep(time.Until(time.Unix(int64(n), 0)))
+		if r.URL.Query().Has("dear") {
+			defer syscall.Munmap(hold(11))
+			time.Sleep(time.Second)
+		}
 	default:
 		w.WriteHeader(post(r.URL.RequestURI(), 1))
 	}
