@@ -12,7 +12,7 @@ bool did_nothing(Errc code) { return code == Errc::unavailable || code == Errc::
 
 }  // namespace
 
-Request& Clients::add(const std::string& vm, Order order) {
+Request& Clients::add(const std::string& vm, Order order, bool may_have_key) {
   order.id = static_cast<uint32_t>(requests_.size());
   KEEL_ASSERT(order.id < kMaxOrders);
   // As a plain client does, it gives the VM's id only if it must.
@@ -23,7 +23,7 @@ Request& Clients::add(const std::string& vm, Order order) {
                              encode(order), fmt::format("client:c{}", order.id % kClients), vm_id},
               .order = order.id,
               .sent_at = world_.sim.now()});
-  if (present != nullptr && present->record().sizes.key_pages > 0 && order.id % 2 == 1) {
+  if (may_have_key && present != nullptr && present->record().sizes.key_pages > 0 && order.id % 2 == 1) {
     request.submission.idempotency = {fmt::format("order {}", order.id), request.submission.body,
                                       key_lifetime};
     request.submission.owner = "host:any";
@@ -41,6 +41,13 @@ Submission Clients::next_try(const Request& request, const Host& host) {
 
 const Request& Clients::send(const std::string& vm, Order order, std::vector<Host*> through) {
   Request& request = add(vm, order);
+  request.through = std::move(through);
+  persist(request);
+  return request;
+}
+
+const Request& Clients::probe(const std::string& vm, Order order, std::vector<Host*> through) {
+  Request& request = add(vm, order, /*may_have_key=*/!may_have_used_up_key_room(vm));
   request.through = std::move(through);
   persist(request);
   return request;
@@ -117,6 +124,15 @@ size_t Clients::open_count(const std::string& vm) const {
 const Request* Clients::first_open() const {
   const auto found = std::ranges::find_if(requests_, &Request::open);
   return found == requests_.end() ? nullptr : &*found;
+}
+
+bool Clients::may_have_used_up_key_room(const std::string& vm) const {
+  const VmAudit* present = world_.audit.find(vm);
+  uint64_t kept = 0;
+  for (const Request& each : requests_) {
+    if (each.submission.vm == vm && each.submission.idempotency) kept += each.reply.size();
+  }
+  return present != nullptr && 2 * kept >= present->record().sizes.key_pages * kPageSize;
 }
 
 }  // namespace keel::sim

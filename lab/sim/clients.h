@@ -28,6 +28,8 @@ class Clients {
 
   // The result lives as long as this object.
   const Request& send(const std::string& vm, Order order, std::vector<Host*> through = {});
+  // The same, for one whose answer is timed. It has no key if that could rightly be refused for lack of room.
+  const Request& probe(const std::string& vm, Order order, std::vector<Host*> through = {});
   // Never repeats it. If the answer is that nothing was done, `disowned` lists it.
   void send_once(const std::string& vm, Order order);
   // Asks once more, whether or not it has been answered.
@@ -42,12 +44,13 @@ class Clients {
   const std::vector<const Request*>& disowned() const { return disowned_; }
   size_t open_count(const std::string& vm) const;
   const Request* first_open() const;
+  bool may_have_used_up_key_room(const std::string& vm) const;
 
   Duration patience = 400ms;
   Duration key_lifetime = 24h;
 
  private:
-  Request& add(const std::string& vm, Order order);
+  Request& add(const std::string& vm, Order order, bool may_have_key = true);
   Submission next_try(const Request& request, const Host& host);
   void persist(Request& request);
   void ask(Request& request, Host& host);

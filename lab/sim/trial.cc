@@ -239,7 +239,7 @@ class Trial {
       const VmAudit* found = operator_.find(vm);
       if (found == nullptr || nemesis_.meddled_with(vm) || found->record().members.size() < kReplicas)
         continue;
-      probes.push_back(&clients_.send(vm, {}));
+      probes.push_back(&clients_.probe(vm, {}));
     }
     std::vector<std::pair<const Request*, Duration>> recovered;
     for (const Request* probe : probes) {
@@ -320,7 +320,7 @@ class Trial {
     nemesis_.strike_site(site);
     std::vector<const Request*> probes;
     probes.reserve(vms_.size());
-    for (const std::string& vm : vms_) probes.push_back(&clients_.send(vm, {}, others));
+    for (const std::string& vm : vms_) probes.push_back(&clients_.probe(vm, {}, others));
     for (const Request* probe : probes) expect_answer(*probe, kPromisedOutage, "after the loss of " + site);
     sim_.run_for(random_.between(0ms, world_.setup.repair_after + 4s));
     if (random_.chance(0.3)) declare_lost(site);
@@ -380,7 +380,7 @@ class Trial {
     for (const Duration end = sim_.now() + kAilsFor; sim_.now() < end;
          sim_.run_for(random_.between(0ms, 1s))) {
       for (const std::string& vm : vms_)
-        probes.push_back(&clients_.send(vm, {.kind = Order::Kind::settle, .pages = 1}, others));
+        probes.push_back(&clients_.probe(vm, {.kind = Order::Kind::settle, .pages = 1}, others));
     }
     for (const Request* probe : probes) expect_answer(*probe, kPromisedOutage, when);
     nemesis_.relent();
@@ -423,7 +423,7 @@ class Trial {
     const uint64_t needed = claimed() || before.member_on(to) != nullptr ? 0 : bytes_in_images(before);
     while (!claimed() && !sim_.failed() && sim_.now() < end + time_for_copies(vm, needed))
       sim_.run_until(claimed, 10ms);
-    expect_answer(clients_.send(before.name, {}), kUnstalled, "after a move");
+    expect_answer(clients_.probe(before.name, {}), kUnstalled, "after a move");
     if (vm.record().holder != to || vm.record().generation.value != before.generation.value + 1) {
       sim_.fail("a move to {} left {}", to, describe(vm.record()));
     }
@@ -447,14 +447,14 @@ class Trial {
     sim_.run_for(Host::kStopsWithin);
     for (const VmRecord& record : before_fault) {
       if (deadly && record.holder == victim.name) {
-        probes.emplace_back(&clients_.send(record.name, {}, others), end - sim_.now());
+        probes.emplace_back(&clients_.probe(record.name, {}, others), end - sim_.now());
       } else {
         spared.push_back(record);
       }
     }
     sim_.run_for(random_.between(0ms, 2s));
     for (const VmRecord& record : spared) {
-      probes.emplace_back(&clients_.send(record.name, {}, {&world_.host(record.holder)}), kUnstalled);
+      probes.emplace_back(&clients_.probe(record.name, {}, {&world_.host(record.holder)}), kUnstalled);
     }
     for (const auto& [probe, limit] : probes) expect_answer(*probe, limit, when);
     nemesis_.relent();
@@ -487,13 +487,8 @@ class Trial {
     const Request* open = clients_.first_open();
     const VmAudit* vm =
         open != nullptr && open->met_full_room ? operator_.find(open->submission.vm) : nullptr;
-    if (vm == nullptr) return;
-    uint64_t kept = 0;
-    for (const Request& each : clients_.requests()) {
-      if (each.submission.vm == open->submission.vm && each.submission.idempotency) kept += each.reply.size();
-    }
+    if (vm == nullptr || !clients_.may_have_used_up_key_room(open->submission.vm)) return;
     ImageSizes sizes = vm->record().sizes;
-    if (2 * kept < sizes.key_pages * kPageSize) return;
     sizes.key_pages *= 2;
     Host& host = world_.host(vm->record().holder);
     host.run([&host, record = vm->record(), sizes] { host.node().grow(record, sizes, [](const auto&) {}); });
