@@ -143,6 +143,23 @@ TEST_P(PartialFailure, ThePrimaryDiesWhileTheLeaseStoreIsDistant) {
   expect_back_in_a_second();
 }
 
+TEST_P(PartialFailure, ThePrimaryDiesWhileTheOtherCoresStallAgainAndAgain) {
+  for (Host* host : {&B, &C, &D, &E}) {
+    hobble(*host, &Host::stall, timing::kStall + 10ms, 30ms);
+    wait(world.sim.random.between(0ms, 100ms));
+  }
+  wait(2s);
+  A.lose_power();
+  EXPECT_TRUE(within(kPromised, [&] { return count(EventKind::resumed) >= vms.size(); }));
+}
+
+TEST_P(PartialFailure, SuchStallsMoveNothingEvenWithoutBeats) {
+  drop(a<Beat>());
+  wait(2s);
+  for (Host* host : {&B, &C, &D, &E}) hobble(*host, &Host::stall, GetParam() * 400ms, 1ms);
+  expect_no_failover();
+}
+
 TEST_P(PartialFailure, APrimaryWhoseCoreIsBusyKeepsItsVms) {
   hobble(A, &Host::stall, GetParam() * 200ms, 1ms);
   expect_no_failover();

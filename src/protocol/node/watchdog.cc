@@ -11,9 +11,12 @@ constexpr Duration kToRecover = 4 * timing::kHeartbeat;
 }  // namespace
 
 // Once a holder has been heard, its own lease says how long to wait for it.
-Time Watchdog::deadline() const {
-  const bool heard = local_.grants().renewed_at() > held_off_at_;
-  return std::max(local_.granted_until(), heard ? kLongAgo : not_before_);
+Time Watchdog::held_off_until() const {
+  const Time heard_at = local_.grants().renewed_at();
+  const Time excused =
+      pulse_has_lapsed() ? std::min(excused_until_, excused_at_ + timing::kHeartbeat) : excused_until_;
+  return std::max(heard_at > held_off_at_ ? kLongAgo : not_before_,
+                  heard_at > excused_at_ ? kLongAgo : excused);
 }
 
 void Watchdog::hold_off(Time until) {
@@ -23,10 +26,17 @@ void Watchdog::hold_off(Time until) {
 }
 
 // Heartbeats may be waiting behind the stall, and where datagrams are blocked nothing else renews a lease.
+// But a holder that the pulse had missed before it is not excused, or a core that is short of processor time,
+// and stalls again and again, would never suspect anyone.
 void Watchdog::excuse(Duration stall) {
   const Time now = context_.now();
-  hold_off(
-      std::clamp(deadline() + stall, since_ ? kLongAgo : now + timing::kHeartbeat, now + timing::kLease));
+  const Time before = deadline();
+  if (not_before_ > now - stall)
+    not_before_ = std::max(not_before_, std::min(not_before_ + stall, now + timing::kLease));
+  if (pulse_has_lapsed()) return;
+  excused_until_ =
+      std::clamp(before + stall, since_ ? kLongAgo : now + timing::kHeartbeat, now + timing::kLease);
+  excused_at_ = now;
   answers_.clear();
 }
 
@@ -60,7 +70,7 @@ bool Watchdog::backups_would_do_better(const VmRecord& record) const {
 void Watchdog::tick(const VmRecord& record) {
   const Time now = context_.now();
   // A claimant that has yet to be heard gets its time, whatever ails the holder before it.
-  const bool held_off = now < not_before_ && local_.grants().renewed_at() <= held_off_at_;
+  const bool held_off = now < held_off_until();
   sick_ = local_.grants().holders_condition() == Condition::sick && !held_off &&
           (sick_ || backups_would_do_better(record));
   if (!wants_new_holder()) return forget_answers();

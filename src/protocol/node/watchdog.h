@@ -16,9 +16,9 @@ class Watchdog {
   bool at_ease(Time now) const {
     return !since_ && now < local_.granted_until() && local_.grants().holders_condition() != Condition::sick;
   }
-  // Gives another host, or this one after a stall, until then to be heard.
+  // Gives another host until then to be heard.
   void hold_off(Time until);
-  void stop_holding_off() { not_before_ = kLongAgo; }
+  void stop_holding_off() { not_before_ = excused_until_ = kLongAgo; }
   void excuse(Duration stall);
   void forget_answers();
 
@@ -40,7 +40,9 @@ class Watchdog {
     Time came_at;
   };
 
-  Time deadline() const;
+  Time deadline() const { return std::max(local_.granted_until(), held_off_until()); }
+  Time held_off_until() const;
+  bool pulse_has_lapsed() const { return local_.granted_until() == kLongAgo; }
   bool wants_new_holder() const { return sick_ || holder_silent(); }
   bool backups_would_do_better(const VmRecord& record) const;
   bool others_had_the_store();
@@ -55,6 +57,8 @@ class Watchdog {
   const Replica& local_;
   Time not_before_ = kLongAgo;
   Time held_off_at_ = kLongAgo;
+  Time excused_until_ = kLongAgo;  // By this host's latest stall,
+  Time excused_at_ = kLongAgo;     // which ended then.
   bool sick_ = false;
   std::optional<Time> since_;
   Time asked_at_ = kLongAgo;
