@@ -3,6 +3,7 @@
 #include "cli/text.h"
 #include "cli/vm_expose.h"
 #include "cli/wait.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -69,6 +70,19 @@ Result<> drain(const Cli& cli, ApiClient& api, const Options& options) {
   return {};
 }
 
+// A host that has just been upgraded has yet to say which kernels its guests have.
+Result<Json> raise_level(ApiClient& api) {
+  Result<Json> raised = fail(Errc::unavailable, "interrupted");
+  // The cluster does not go on with this by itself, so the last refusal is the answer if the wait ends early.
+  std::ignore = wait_for({}, [&]() -> Pending {
+    raised = api.json("POST", "/v1/level");
+    const bool is_early =
+        !raised && raised.error().code == Errc::unavailable && raised.error().is(reason::kOldKernel);
+    return is_early ? raised.error().message : Pending(kDone);
+  });
+  return raised;
+}
+
 Result<> ok_to_stop(Cli& cli, ApiClient& api, const std::vector<std::string>& hosts) {
   return api.get(hosts_target(hosts, "ok-to-stop")).map([&](const Json& verdict) {
     cli.print(verdict,
@@ -123,7 +137,7 @@ void add_host_commands(Cli& cli) {
   cli.api_command(
       group, "raise-level", "End an upgrade: use the new formats, and refuse older hosts",
       [&cli](ApiClient& api) {
-        return api.json("POST", "/v1/level").map([&](const Json& raised) {
+        return raise_level(api).map([&](const Json& raised) {
           cli.print(raised, fmt::format("the cluster is at level {}\n{}", word(raised.at("level")),
                                         old_default_notices(list_hostnames(api).value_or(Json::array()))));
         });

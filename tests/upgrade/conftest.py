@@ -48,5 +48,5 @@ def lifted(crashed):
 
 @pytest.fixture
 def upgraded(lifted):
-    assert lifted.cluster.call("POST", "/v1/level").status == 200  # 503 until each VM's kernel is known.
+    lifted.cluster.keel("host", "raise-level")
     return lifted

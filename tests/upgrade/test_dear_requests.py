@@ -36,7 +36,7 @@ def dear_requests(site, folder):
 def test_a_service_with_dear_requests_outlives_an_upgrade(lifted, exported, tmp_path):
     site, vm = lifted, "copy" if exported else "shop"
     if exported:
-        assert site.cluster.call("POST", "/v1/level").status == 200  # 503 until the kernel is known.
+        site.keel("host", "raise-level")
         site.keel("vm", "delete", "shop", "--accept-loss")
         site.keel("vm", "import", vm, tmp_path / "export")
         site.keel("vm", "start", vm)

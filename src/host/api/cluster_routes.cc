@@ -136,7 +136,7 @@ Result<> check_kernels(const Overview& overview) {
                 "these services have the kernel of 0.2.0, so restart them first: {}", fmt::join(old, ", "));
   }
   if (unknown.empty()) return {};
-  return fail(Errc::unavailable, "no primary has said which kernel these VMs have: {}",
+  return fail(Errc::unavailable, reason::kOldKernel, "no primary has said which kernel these VMs have: {}",
               fmt::join(unknown, ", "));
 }
 
