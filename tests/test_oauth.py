@@ -121,9 +121,19 @@ def test_a_stored_response_shows_no_token_from_before_a_reload(c, relay, bank):
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(relay.call, place)
         wait_for(lambda: place.arrivals, "the call to arrive")
-        reconfigure(c)
+        change(c, "pay read", "pay")  # So that the host gets another token.
         gate.open()
         assert (set(waiting.result().body), len(bank.tokens)) == ({"*", " "}, 2)
+
+
+def test_a_reload_keeps_a_token_whose_settings_have_not_changed(c, relay, bank):
+    assert relay.call("/plain/pay").verdict == (201,)
+    bank.scripts["/v1/token"] = [response(503)] * 9
+    reconfigure(c)
+    change(c, "timeout_s = 300", "timeout_s = 200")
+    assert (relay.call("/plain/pay").verdict, len(bank.token_requests)) == ((201,), 1)
+    change(c, "pay read", "pay")
+    assert relay.call("/plain/pay").verdict == NOT_SENT
 
 
 def test_a_call_waits_while_the_whole_bank_is_away(relay, bank):
@@ -200,6 +210,10 @@ def test_a_certificate_may_be_the_clients_only_proof(c, bank, program, tmp_path)
     assert relay.call("/keyed/token", body="grant_type=client_credentials&client_id=keel").verdict == (
         400, "invalid")
     assert len(bank.token_requests) == 1
+    make_certificate(tmp_path, "client", bank.ip)  # The first token may be bound to the first certificate.
+    bank.tls.load_verify_locations(tmp_path / "client.pem")
+    reconfigure(c)
+    assert (relay.call("/plain/pay").verdict, len(bank.token_requests)) == ((201,), 2)
     keel(c, "vm", "delete", relay.name, "--accept-loss")
 
 

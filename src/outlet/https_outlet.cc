@@ -35,6 +35,12 @@ class HttpsOutlet::Line {
   const HttpsService* service() const { return service_.get(); }
   bool is_unused() const { return attempts_ == 0; }
 
+  // The token server may be down, and then a token that is dropped cannot be replaced.
+  void follow(const Line& earlier) {
+    if (tokens_ && earlier.tokens_ && service_->gets_tokens_as(*earlier.service_))
+      tokens_->take_token_of(*earlier.tokens_);
+  }
+
   // `done` only posts.
   void send(CallRequest request, Permit permit, Done done) {
     if (service_->asks_for_token(request)) return done(refusal_of_a_token_request());
@@ -125,10 +131,13 @@ void HttpsOutlet::send(CallRequest request, Permit permit, std::function<void(At
   };
   run_soon(away_, [this, service = service_, request = std::move(request), permit = std::move(permit),
                    at_home]() mutable {
+    if (lines_.empty() || lines_.back()->service() != service.get()) {
+      auto line = std::make_unique<Line>(away_, service, source_, latest_tokens_);
+      if (!lines_.empty()) line->follow(*lines_.back());
+      lines_.push_back(std::move(line));
+    }
     std::erase_if(lines_,
                   [&](const auto& line) { return line->service() != service.get() && line->is_unused(); });
-    if (lines_.empty() || lines_.back()->service() != service.get())
-      lines_.push_back(std::make_unique<Line>(away_, service, source_, latest_tokens_));
     lines_.back()->send(std::move(request), std::move(permit), at_home);
   });
 }

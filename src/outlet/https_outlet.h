@@ -13,7 +13,8 @@ class HttpsOutlet final : public CallOutlet {
   HttpsOutlet(Executor home, Executor away, std::string source);
   ~HttpsOutlet() override;
 
-  // For the calls from now on, which then use none of the earlier connections or tokens.
+  // For the calls from now on. They use none of the earlier connections, and the earlier token only if they
+  // would ask for one in the same way.
   void lead_to(std::shared_ptr<const HttpsService> service) { service_ = std::move(service); }
 
   const CallTerms& terms() const override { return service_->config.terms; }

@@ -88,6 +88,11 @@ Result<> add_oauth(HttpsService& service) {
                   oauth.secret_file->native());
     service.credentials.push_back(*secret);
   }
+  if (service.config.certificate) {
+    const Result<std::string> text = read_file(*service.config.certificate, MiB);
+    if (!text) return pass_on(text);
+    service.shown_certificate = *text;
+  }
   service.token_request = token_request(oauth, secret);
   for (const CallField& field : service.token_request.fields) {
     if (field.is("Authorization")) add_credentials(field, service.credentials);
@@ -138,6 +143,13 @@ bool HttpsService::asks_for_token(const CallRequest& request) const {
   if (request.method.empty() || (barred_paths.empty() && !config.oauth)) return false;
   return !grant_in(request).empty() ||
          std::ranges::count(barred_paths, plainest_path(config.path + request.target)) > 0;
+}
+
+bool HttpsService::gets_tokens_as(const HttpsService& other) const {
+  return token_server->config.authority == other.token_server->config.authority &&
+         std::tie(token_request.target, token_request.fields, token_request.body, shown_certificate) ==
+             std::tie(other.token_request.target, other.token_request.fields, other.token_request.body,
+                      other.shown_certificate);
 }
 
 std::string HttpsService::path_of(const CallRequest& request) const {

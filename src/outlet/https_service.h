@@ -22,14 +22,17 @@ struct HttpsService {
   bool has_credentials() const { return !credentials.empty() || config.oauth; }
   void bar(const OauthConfig& oauth);  // No program may get a token from that server through this outlet.
   bool asks_for_token(const CallRequest& request) const;
+  // For two that have `oauth`: whether they ask the same server for the same, with the same proof.
+  bool gets_tokens_as(const HttpsService& other) const;
 
   HttpOutletConfig config;
   Tls tls;
   std::vector<CallField> fields;
   std::vector<std::string> credentials;
   std::string outlet;                                // Its name.
-  std::shared_ptr<const HttpsService> token_server;  // This and the next are for `oauth`.
+  std::shared_ptr<const HttpsService> token_server;  // This and the next two are for `oauth`.
   CallRequest token_request;
+  std::string shown_certificate;  // A server may bind its tokens to it.
   std::vector<std::string> barred_paths;
 };
 

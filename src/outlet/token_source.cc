@@ -25,6 +25,11 @@ void TokenSource::replace(const AccessToken& refused, Callback<AccessToken> done
   await({std::move(done), true});
 }
 
+void TokenSource::take_token_of(const TokenSource& earlier) {
+  token_ = earlier.token_;
+  was_refused_ = earlier.was_refused_;
+}
+
 void TokenSource::await(Waiter waiter) {
   const Time now = steady_now();
   const bool has_one = token_ && now < token_->expires && !was_refused_;

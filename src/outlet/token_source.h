@@ -20,6 +20,7 @@ class TokenSource {
   // For a call that has got 401. The path may be to blame, so other calls go back to the refused token if the
   // server gives no new one.
   void replace(const AccessToken& refused, Callback<AccessToken> done);
+  void take_token_of(const TokenSource& earlier);
 
  private:
   struct Waiter {

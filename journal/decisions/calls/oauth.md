@@ -87,3 +87,7 @@ A program that calls `token_url`, or sends a token request to any path of the ou
 400 `invalid`. Without a secret, that also holds at other outlets which show the same `certificate` file to that server.
 
 The grants that Keel recognises and does not resend are `refresh_token`, `authorization_code`, `password`, `device_code`, `token-exchange`, `jwt-bearer` and `saml2-bearer`. A token request's path and `Content-Type` do not matter. A retry after a 401 to a first attempt is sent in any case, since that call had no effect.
+
+## A reload keeps the token
+At first SIGHUP dropped every token, so payments got 503 if the token server was down then. A token now passes to the new reading if the token request, its server and the outlet's certificate are the same.
+Connections are still made anew, since the authority may have changed.
