@@ -57,6 +57,25 @@ int agree_to_http2(SSL* session, const unsigned char** chosen, unsigned char* si
   return SSL_TLSEXT_ERR_OK;
 }
 
+// To parse these takes 35 ms and 1 MiB, and a host may have hundreds of outlets. So all share one reading,
+// for as long as the file is unchanged.
+int trust_system(SSL_CTX* context) {
+  static std::mutex mutex;
+  static Owned<X509_STORE, X509_STORE_free> store;
+  static std::filesystem::file_time_type written_at;
+  const std::lock_guard lock(mutex);
+  const char* named = secure_getenv(X509_get_default_cert_file_env());
+  std::error_code missing;
+  const auto now =
+      std::filesystem::last_write_time(named != nullptr ? named : X509_get_default_cert_file(), missing);
+  if (std::exchange(written_at, now) != now || missing || !store) {
+    store.reset(X509_STORE_new());
+    if (X509_STORE_set_default_paths(store.get()) != 1) store.reset();
+  }
+  if (store) SSL_CTX_set1_cert_store(context, store.get());
+  return store ? 1 : 0;
+}
+
 Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   // Others may need TLS 1.2.
   Context owner(for_outside ? SSL_CTX_new(TLS_method())
@@ -70,8 +89,7 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   const bool trusts_system = for_outside && files.ca.empty();
   const bool is_anonymous = for_outside && files.certificate.empty();
-  if (!(trusts_system ? SSL_CTX_set_default_verify_paths(context)
-                      : SSL_CTX_load_verify_file(context, files.ca.c_str())))
+  if (!(trusts_system ? trust_system(context) : SSL_CTX_load_verify_file(context, files.ca.c_str())))
     return unusable("authority", files.ca);
   if (!is_anonymous && !SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str())) {
     return unusable("certificate", files.certificate);
