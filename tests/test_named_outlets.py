@@ -100,7 +100,7 @@ def test_each_outlet_has_its_own_stream_and_a_dead_one_holds_up_no_other(cluster
     assert cluster.vm(service.name)["program"]["outlets"] == ["london", "default"]
     for names, message in [(["paris"], "no outlet named paris; it has default, london"),
                            (["london", "london"], "named twice"), (["a.b"], "1 to 32"), ([""], "1 to 32"),
-                           ([f"o{number}" for number in range(9)], "at most 8")]:
+                           ([f"o{number}" for number in range(257)], "at most 256")]:
         with pytest.raises(CommandFailed, match=message):
             service.restart(*(word for name in names for word in ("--outlet", name)))
 

@@ -19,7 +19,7 @@
 #define KEEL_MAX_KEY 256
 #define KEEL_MAX_VALUE 4096
 #define KEEL_MAX_OPEN_SWAPS 1024
-#define KEEL_MAX_OUTLETS 8
+#define KEEL_MAX_OUTLETS 256 /* 8 below the cluster's level 9. */
 #define KEEL_FOREVER (-1)
 /* Stands in `data` for a value that is too large to be given. It is no value: keel_swap refuses it. */
 #define KEEL_TOO_LARGE_TEXT "<keel: the value is too large, over 4096 bytes>"
@@ -133,7 +133,7 @@ static inline int keel_reply(uint64_t ticket, const void* body, size_t size) {
  * one more than that outlet's last and is no other outlet's; its outcome is a later event.
  * -EMSGSIZE: the key is empty, or something is too long.
  * -ENODEV: the program has no such outlet.
- * -EAGAIN: the outlet has used its equal share of KEEL_MAX_OPEN_SWAPS, on swaps whose outcomes you have not
+ * -EAGAIN: the outlet has used its share of KEEL_MAX_OPEN_SWAPS, on swaps whose outcomes you have not
  * taken. Use keel_wait_for_outcome, and try again after that outlet's next one.
  */
 static inline int64_t keel_swap_at(unsigned outlet, const void* key, size_t key_size, const void* expected,

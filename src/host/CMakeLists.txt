@@ -16,7 +16,7 @@ keel_library(keel_host
     api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
     api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc
-    api/chosen_places.cc api/file_routes.cc api/key_routes.cc api/labels.cc api/room_routes.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
+    api/chosen_places.cc api/file_routes.cc api/key_routes.cc api/labels.cc api/levels.cc api/room_routes.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
     api/deleting.cc api/network_change.cc api/network_routes.cc
     api/call_routes.cc api/import_routes.cc api/recovery_routes.cc
     api/console_routes.cc api/question.cc console/folder.cc console/lines.cc console/scribe.cc vm_metrics.cc

@@ -179,6 +179,7 @@ keel_test(protocol_test
     holder/places_test.cc
     holder/succession_test.cc
     lineage/origin_test.cc
+    program/outlets_test.cc
     records/place_test.cc
     releases/unnamed_restarts_test.cc
     state/extensions_test.cc

@@ -43,12 +43,13 @@ inline constexpr size_t kLeastKeyRoom = 8 * MiB;
 inline constexpr size_t kKey = 256;
 inline constexpr size_t kValue = 4 * KiB;
 inline constexpr size_t kOpenSwaps = 1024;  // Issued by a guest that has not yet taken their outcomes.
-inline constexpr size_t kOutlets = 8;       // Of one program.
+inline constexpr size_t kOutlets = 256;     // Of one program.
+inline constexpr size_t kFewOutlets = 8;    // More need the ninth level.
 inline constexpr size_t kOutletName = 32;
 inline constexpr size_t kPagedSwapNumbers =
     35'000'000;  // Scattered ones, beyond what a program's memory holds.
 
-// Calls to HTTP outlets. Those that are open count as swaps do, and each outlet has an equal share.
+// Calls to HTTP outlets. Those that are open count as swaps do, and each outlet has a share.
 inline constexpr size_t kCallBody = 1 * MiB;  // Each way, as is the next.
 inline constexpr size_t kCallHead = 16 * KiB;
 inline constexpr size_t kCallKey = 255;

@@ -28,7 +28,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
 static_assert(sizeof(OwedRecord::key) == limits::kKey &&
               sizeof(OwedRecord::outlet_name) > limits::kOutletName);
 
-inline constexpr uint64_t kChannelFormat = 10;
+inline constexpr uint64_t kChannelFormat = 11;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr const char* kCheckPatchesVariable = "KEEL_CHECK_PATCHES";  // See runner/patch_check.h.
 inline constexpr int kInterruptSignal = SIGALRM;
@@ -83,8 +83,7 @@ struct Control {
   // Written by the daemon.
   alignas(64) std::atomic<uint32_t> updates;  // The futex. Rises after every change that it makes.
   std::atomic<uint32_t> finish;
-  std::atomic<uint32_t> outlets;  // This and the next two are written before the first lease.
-  std::array<std::atomic<uint64_t>, limits::kOutlets> next_swap, oldest_open_swap;
+  std::atomic<uint32_t> outlets;  // This and `swap_numbers` are written before the first lease.
   std::atomic<uint32_t> report_up;
   std::atomic<uint64_t>
       terminate;  // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
@@ -120,6 +119,12 @@ struct Control {
   RingPositions outputs;
   RingPositions pieces;
   RingPositions packets;
+
+  // Last, so that places which are not used take no page.
+  struct Numbers {
+    std::atomic<uint64_t> next, oldest_open;
+  };
+  std::array<Numbers, limits::kOutlets> swap_numbers;
 };
 
 inline constexpr size_t kMostInherited = kMostOwedListed + 1;

@@ -204,8 +204,8 @@ void RunnerLink::deliver_packets(std::string_view batch) {
 void RunnerLink::number_swaps(const std::vector<SwapNumbers>& outlets) {
   control_.outlets = outlets.size();
   for (size_t place = 0; place < outlets.size(); ++place) {
-    control_.next_swap.at(place) = outlets[place].next;
-    control_.oldest_open_swap.at(place) = outlets[place].oldest_open;
+    control_.swap_numbers.at(place).next = outlets[place].next;
+    control_.swap_numbers.at(place).oldest_open = outlets[place].oldest_open;
   }
 }
 

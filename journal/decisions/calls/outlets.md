@@ -29,3 +29,34 @@ if another replica is fresher.
 
 ## What is left
 Hosts do not watch the expiry of the certificates of an outlet that has its own. A host that is asked whether it reaches a VM's outlets pings all of its outlets.
+
+## 256 outlets
+A trial as a new user had dozens of banks, and a program could have 8. The state, the wire and the records name outlets by text, so only the guest's side knew the number.
+
+**A swap's number** had the outlet's place in its top byte, and a negative number is an error, so places from 128 on did not fit. Running guests hold such numbers,
+so the low seven bits stayed where they were and the eighth went below them. A stream now has 2^55 numbers.
+
+**Shares.** A VM may have 1,024 swaps or calls open, and the state image is sized for that.
+
+| Option | Open at one of 256 outlets | Dead outlets that hold up the rest | |
+|---|---|---|---|
+| Equal shares, as before | 4, or 32 KiB of calls | None | A bank that takes 200 ms would get 20 payments a second. And requests beyond the 4 would wait in their writes, where they keep their places |
+| 128 each, within the total | 128 | 8 | |
+| 128 each, and a larger total | 128 | None | 32 times the room for events |
+| Half in equal shares, and half to borrow | 128, and always 2 | None, though 4 leave the others only their 2 | Chosen |
+
+Up to 8 outlets have exactly their old shares, which old kernels assume. Each outlet may pass its share of bytes by one call, so there is also a total of 15 MiB:
+15 dead outlets with a call of 1 MiB each do hold up the others. The kernel's memory of old swap numbers is divided too, so 256 books take no more than 8 could.
+
+**Older hosts.** The outlets change only with a restart, which loads a new kernel, so no old kernel meets a ninth. The API refuses one below level 9.
+A host of 0.6.0 ignores the value of `NeedsLevel`, and would index past its channel's array. So such a VM records a new event, `ManyOutlets`, which makes 0.6.0 refuse its exports and backups.
+
+**Cost.** Each tick compared every outlet with every other, and with every open call; those are now single passes. One run, on a machine that others shared:
+
+| | 2 outlets | 256 |
+|---|---|---|
+| The primary's daemon with one idle VM, of a core (2.3% with none) | 3.8% | 4.5% |
+| Mean wait for a call's request | 6.8 ms | 6.8 ms |
+
+Each outlet without `ca` parsed the system's authorities, at 35 ms and 1 MiB in a test of OpenSSL alone. They now share one reading, and adding 256 such outlets took a host 0.3 s and 10 MiB.
+While one outlet is held up, the VM's hosts still ping all of its outlets.

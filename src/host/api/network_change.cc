@@ -1,6 +1,7 @@
 #include "host/api/network_change.h"
 
 #include "control/addresses.h"
+#include "host/api/levels.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
@@ -54,16 +55,6 @@ Result<Rules> NetworkChange::applied_to(const Rules& old) const {
     if (listen) rules.listen = std::move(given.listen);
     if (connect) rules.connect = std::move(given.connect);
     return rules;
-  });
-}
-
-// An older holder would pass no packets. The seal is read, since this host may not have heard of a rise yet.
-void check_network_level(const Services& services, const Callback<>& done) {
-  services.leases.get(kSealKey, [done](const Result<Entry>& seal) {
-    if (!seal) return done(pass_on(seal));
-    if (decode_seal(*seal).level >= kNinthLevel) return done({});
-    done(fail(Errc::conflict, reason::kOlderHost,
-              "VMs can have connections only after `keel host raise-level`"));
   });
 }
 

@@ -19,7 +19,6 @@ struct NetworkChange {
 
 // The rest are for the core thread.
 
-void check_network_level(const Services& services, const Callback<>& done);
 // For a VM whose program has this environment. It changes nothing, and so comes before an address is used up.
 void check_network(const Services& services, const NetworkChange& change, const network::Rules& old,
                    const Environment& environment, const Callback<>& done);

@@ -1,6 +1,7 @@
 // VMs' connections: their rules, their addresses and their tunnels.
 #include "control/addresses.h"
 #include "host/api/forward.h"
+#include "host/api/levels.h"
 #include "host/api/network_change.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"

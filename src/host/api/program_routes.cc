@@ -7,6 +7,7 @@
 #include "host/api/chosen_places.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
+#include "host/api/levels.h"
 #include "host/api/network_change.h"
 #include "host/api/program_json.h"
 #include "host/api/routes.h"
@@ -129,7 +130,9 @@ class Creation : public std::enable_shared_from_this<Creation> {
       });
       // A copy keeps its original's rules, even those that need an address which it has yet to be given.
       if (vm_.import_after && !vm_.network.empty()) return check_network_level(services_, place);
-      check_network(services_, network_, {}, vm_.program.environment, place);
+      check_outlets_level(services_, vm_.program.environment, exchange_.then([this, place] {
+        check_network(services_, network_, {}, vm_.program.environment, place);
+      }));
     });
   }
 

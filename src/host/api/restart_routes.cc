@@ -9,6 +9,7 @@
 #include "files/copy.h"
 #include "files/parcel.h"
 #include "host/api/forward.h"
+#include "host/api/levels.h"
 #include "host/api/program_json.h"
 #include "host/api/question.h"
 #include "host/api/root_program.h"
@@ -239,7 +240,10 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
         !known)
       return exchange.refuse(known.error());
     request.with = std::move(*with);
-    services.on_core([&services, exchange, record, request] { send(services, exchange, record, request); });
+    services.on_core([&services, exchange, record, request] {
+      check_outlets_level(services, request.with.program.environment,
+                          exchange.then([=, &services] { send(services, exchange, record, request); }));
+    });
   });
 }
 

@@ -130,14 +130,18 @@ std::string_view CallBook::response(CallId id) const { return text(extension::kC
 
 bool CallBook::has_room(const std::string& outlet, size_t outlets) const {
   if (index_.owed.size() >= limits::kOwedCalls) return false;
+  const OutletShares calls(kUnansweredCalls, outlets);
+  const OutletShares bytes(kUnansweredBytes, outlets);
+  Usage own;
+  Usage borrowed;
   Usage total;
   for (const auto& [name, usage] : index_.unanswered) {
-    if (name == outlet &&
-        (usage.calls >= kUnansweredCalls / outlets || usage.bytes >= kUnansweredBytes / outlets))
-      return false;
+    if (name == outlet) own = usage;
+    borrowed = {borrowed.calls + calls.borrowed(usage.calls), borrowed.bytes + bytes.borrowed(usage.bytes)};
     total = {total.calls + usage.calls, total.bytes + usage.bytes};
   }
-  return total.calls < kUnansweredCalls && total.bytes < kUnansweredBytes;
+  return calls.has_room(own.calls, borrowed.calls) && bytes.has_room(own.bytes, borrowed.bytes) &&
+         total.calls < kUnansweredCalls && total.bytes < kUnansweredBytes;
 }
 
 // Those of settled calls would give way.

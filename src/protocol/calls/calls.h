@@ -102,9 +102,9 @@ class Calls final : public Device {
   bool holds_program() const { return call_hold::in(journal_.state()); }
   bool has_callers() const { return book_.callers() > 0; }  // The program waits for some call.
   OutletNames outlets_in_use() const;
-  bool cannot_reach(const std::string& outlet) const;
-  size_t stuck_at(
-      const std::string& outlet) const;  // Those that are awaited, and whose attempts have failed.
+  OutletNames out_of_reach() const;
+  // By outlet, those that are awaited and whose attempts have failed.
+  std::map<std::string, size_t> stuck() const;
   void add_pending(std::vector<PendingOutput>& all) const override;
   std::string trouble() const override;
   void describe(VmStatus& status) const override;

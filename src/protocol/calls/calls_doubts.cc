@@ -90,25 +90,29 @@ OutletNames Calls::outlets_in_use() const {
   // No host is nearer to another VM than the rest.
   std::erase_if(names,
                 [this](const std::string& name) { return !context_.ports.outlets.callee_of(name).empty(); });
-  for (const std::string& outlet : unreached_) {
-    if (cannot_reach(outlet)) add_missing(names, {outlet});
-  }
+  add_missing(names, out_of_reach());
   return names;
 }
 
-bool Calls::cannot_reach(const std::string& outlet) const {
-  return unreached_.contains(outlet) &&
-         std::ranges::any_of(open_, [&, now = context_.now()](const auto& open) {
-           return now - open.second.since > kCallOverdue && book_.find(open.first)->outlet == outlet;
-         });
+OutletNames Calls::out_of_reach() const {
+  if (unreached_.empty()) return {};
+  std::set<std::string> names;
+  const Time now = context_.now();
+  for (const auto& [id, open] : open_) {
+    const std::string& outlet = book_.find(id)->outlet;
+    if (now - open.since > kCallOverdue && unreached_.contains(outlet)) names.insert(outlet);
+  }
+  return {names.begin(), names.end()};
 }
 
 // An answer that is only slow may come at any moment, and its request then needs its place.
-size_t Calls::stuck_at(const std::string& outlet) const {
-  return std::ranges::count_if(open_, [&](const auto& open) {
-    const Call& call = *book_.find(open.first);
-    return call.outlet == outlet && !call.unattended && is_stuck(call);
-  });
+std::map<std::string, size_t> Calls::stuck() const {
+  std::map<std::string, size_t> counts;
+  for (const auto& [id, open] : open_) {
+    const Call& call = *book_.find(id);
+    if (!call.unattended && is_stuck(call)) ++counts[call.outlet];
+  }
+  return counts;
 }
 
 bool Calls::is_stuck(const Call& call) const {

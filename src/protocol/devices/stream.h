@@ -42,6 +42,7 @@ class Stream {
   uint64_t answered() const { return answered_; }
   // Why output waits, if the service cannot be reached or refuses it.
   const std::string& trouble() const { return trouble_; }
+  bool in_trouble() const { return !trouble_.empty(); }
   // It has trouble, or a call has gone unanswered for a while. A slow service looks the same.
   bool held_up() const;
 

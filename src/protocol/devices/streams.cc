@@ -1,5 +1,7 @@
 #include "protocol/devices/streams.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "protocol/lineage/lineage.h"
 #include "protocol/usage/ties.h"
 
@@ -92,7 +94,7 @@ std::vector<SwapNumbers> Streams::numbers(const OutletNames& outlets) const {
 }
 
 std::string Streams::why_no_room(const OutletNames& outlets) const {
-  const size_t share = open_swaps_each(outlets.size());
+  const size_t share = OutletShares(limits::kOpenSwaps, outlets.size()).own;
   size_t left_over = 0;
   for (const auto& [outlet, stream] : state().streams)
     left_over +=
@@ -102,19 +104,25 @@ std::string Streams::why_no_room(const OutletNames& outlets) const {
 }
 
 bool Streams::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken) const {
+  if (epoch.swaps.empty()) return true;
   const OutletNames& outlets = state().outlets;
-  std::array<size_t, limits::kOutlets> closed{};
-  std::array<size_t, limits::kOutlets> added{};
+  boost::container::small_vector<size_t, limits::kFewOutlets> open;
+  for (const std::string& outlet : outlets) open.push_back(state().stream(outlet).swaps.size());
+  // The guest may have taken each of these before it made any swap.
   for (const GuestInput& input : untaken | std::views::take(epoch.inputs_taken)) {
-    if (const auto* outcome = std::get_if<Outcome>(&input))
-      ++closed.at(SwapId::unpack(outcome->number).outlet);
+    if (const auto* outcome = std::get_if<Outcome>(&input)) {
+      size_t& count = open.at(SwapId::unpack(outcome->number).outlet);
+      count -= std::min<size_t>(count, 1);
+    }
   }
-  return std::ranges::all_of(epoch.swaps, [&](const GuestSwap& swap) {
-    const size_t place = swap.outlet;
-    return place < outlets.size() &&
-           state().stream(outlets[place]).swaps.size() + ++added.at(place) - closed.at(place) <=
-               open_swaps_each(outlets.size());
-  });
+  const OutletShares shares(limits::kOpenSwaps, outlets.size());
+  size_t borrowed = 0;
+  for (const size_t count : open) borrowed += shares.borrowed(count);
+  for (const GuestSwap& swap : epoch.swaps) {
+    if (swap.outlet >= open.size() || !shares.has_room(open[swap.outlet], borrowed)) return false;
+    if (++open[swap.outlet] > shares.own) ++borrowed;
+  }
+  return true;
 }
 
 void Streams::taken(const GuestInput& input) {
@@ -156,10 +164,10 @@ void Streams::fence_earlier() {
   for (const std::string& outlet : in_use_) streams_.at(outlet).fence_earlier();
 }
 
-OutletNames Streams::fenced() const {
+OutletNames Streams::in_use_where(bool (Stream::*holds)() const) const {
   OutletNames names;
   std::ranges::copy_if(in_use_, std::back_inserter(names),
-                       [this](const std::string& outlet) { return streams_.at(outlet).fenced(); });
+                       [&](const std::string& outlet) { return (streams_.at(outlet).*holds)(); });
   return names;
 }
 
@@ -174,15 +182,17 @@ void Streams::add_pending(std::vector<PendingOutput>& all) const {
     if (const uint64_t open = unanswered(outlet); open > 0)
       all.push_back({.outlet = outlet,
                      .open_swaps = open,
-                     .awaited = debts_.has_open_swaps_at(outlet) && held_up(outlet)});
+                     .awaited = debts_.has_open_swaps_at(outlet) && streams_.at(outlet).held_up()});
   }
 }
 
 std::string Streams::trouble() const {
   std::string all;
-  for (const std::string& outlet : in_use_) {
-    if (in_trouble(outlet)) all += (all.empty() ? "" : "; ") + streams_.at(outlet).trouble();
-  }
+  const OutletNames names = in_trouble();
+  for (const std::string& outlet : names | std::views::take(limits::kFewOutlets))
+    all += (all.empty() ? "" : "; ") + streams_.at(outlet).trouble();
+  if (names.size() > limits::kFewOutlets)
+    all += fmt::format("; and for {} more outlets", names.size() - limits::kFewOutlets);
   return all;
 }
 

@@ -41,9 +41,9 @@ class Streams final : public Device {
   void fence_earlier();
 
   const OutletNames& in_use() const { return in_use_; }
-  OutletNames fenced() const;
-  bool in_trouble(const std::string& outlet) const { return !streams_.at(outlet).trouble().empty(); }
-  bool held_up(const std::string& outlet) const { return streams_.at(outlet).held_up(); }
+  OutletNames fenced() const { return in_use_where(&Stream::fenced); }
+  OutletNames in_trouble() const { return in_use_where(&Stream::in_trouble); }
+  OutletNames held_up() const { return in_use_where(&Stream::held_up); }
   void add_pending(std::vector<PendingOutput>& all) const override;
   std::string trouble() const override;
   void describe(VmStatus& status) const override;
@@ -52,6 +52,7 @@ class Streams final : public Device {
  private:
   const DeviceState& state() const { return journal_.state(); }
   void update_in_use();
+  OutletNames in_use_where(bool (Stream::*holds)() const) const;
   void answered(const std::string& outlet, Outcome outcome);
   void lift_ceilings();
   void issued(GuestSwap swap);

@@ -48,6 +48,7 @@ void UsedNumbers::check() const { KEEL_ASSERT_VM(span_.begin <= table_.end()); }
 void UsedNumbers::hear(const GuestCall& call) {
   if (call.ticket != kernel_notes::kTicket) return;
   const auto [kind, number, detail] = kernel_notes::note_in(call);
+  static_assert(limits::kOutlets <= UINT8_MAX + 1);
   std::string key = std::string(bytes_of(number)) + static_cast<char>(call.outlet);
   if (kind == Kind::is_number_used) {
     if (questions_.size() < kMostQuestions) questions_.push_back({std::move(key), detail});

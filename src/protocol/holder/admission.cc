@@ -138,17 +138,19 @@ bool Admission::needs_guard() const {
 
 void Admission::note_dead_outlets(bool kernel_tells) {
   const DeviceState& state = tenure_.state();
-  // If all outlets are dead, more requests would only wait too.
-  const auto is_dead = [this](const std::string& outlet) {
-    return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.in_trouble(outlet)
-                                                             : calls_.stuck_at(outlet) > 0;
-  };
-  const bool has_working = state.outlets.size() > 1 && !std::ranges::all_of(state.outlets, is_dead);
   Overtaking::DeadOutlets dead;
-  for (size_t place = 0; has_working && place < std::min(state.outlets.size(), dead.places.size()); ++place) {
-    const std::string& outlet = state.outlets[place];
-    dead.places[place] = is_dead(outlet);
-    if (dead.places[place]) dead.outputs += state.stream(outlet).swaps.size() + calls_.stuck_at(outlet);
+  if (state.outlets.size() > 1) {
+    std::map<std::string, size_t> stuck = calls_.stuck();
+    for (const std::string& outlet : streams_.in_trouble())
+      stuck[outlet] += state.stream(outlet).swaps.size();
+    for (size_t place = 0; place < std::min(state.outlets.size(), dead.places.size()); ++place) {
+      const auto found = stuck.find(state.outlets[place]);
+      if (found == stuck.end()) continue;
+      dead.places.set(place);
+      dead.outputs += found->second;
+    }
+    // If all outlets are dead, more requests would only wait too.
+    if (dead.places.count() == state.outlets.size()) dead = {};
   }
   overtaking_.note_outlets(dead, kernel_tells, state, inbox_);
 }

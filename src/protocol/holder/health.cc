@@ -81,10 +81,12 @@ OwnHealth own_health(Context& context, const Replica& local, const Group& group,
                          ? now - log.pushed_at(group.committed() + 1)
                          : Duration{},
       .bulk_flows = context.bulk_flows};
+  OutletNames held_up = primary != nullptr ? primary->held_up_outlets() : OutletNames{};
+  std::ranges::sort(held_up);
   for (const std::string& outlet :
        primary != nullptr ? primary->outlets_in_use() : context.ports.outlets.names()) {
     const auto heard = context.outlet_heard_at.find(outlet);
-    own.outlets.push_back({outlet, primary != nullptr && primary->held_up(outlet),
+    own.outlets.push_back({outlet, std::ranges::binary_search(held_up, outlet),
                            heard != context.outlet_heard_at.end() && now - heard->second < kOutletAnswered});
   }
   return own;

@@ -93,6 +93,7 @@ void note_eighth_level(Journal& journal) {
 }
 
 bool needs_ninth_level(const DeviceEvent& event) {
+  if (std::holds_alternative<device::ManyOutlets>(event)) return true;
   if (const auto* note = std::get_if<device::Extension>(&event))
     return note->kind == extension::kConnectionsOwner;
   const auto* marks = std::get_if<device::TableMarks>(&event);
@@ -100,7 +101,7 @@ bool needs_ninth_level(const DeviceEvent& event) {
 }
 
 bool needs_ninth_level(const DeviceState& state) {
-  return state.extensions.contains({extension::kConnectionsOwner, ""}) ||
+  return state.many_outlets || state.extensions.contains({extension::kConnectionsOwner, ""}) ||
          std::ranges::any_of(state.tables, [](const auto& each) { return needs_ninth_level(each.second); });
 }
 

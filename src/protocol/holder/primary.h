@@ -77,7 +77,7 @@ class Primary {
   // primary_status.cc
   // These two are of streams and calls.
   OutletNames outlets_in_use() const;
-  bool held_up(const std::string& outlet) const;
+  OutletNames held_up_outlets() const;
   OutletNames fenced_outlets() const;
   OutletNames call_outlets() const;
   ConsoleEnd console_end() const;

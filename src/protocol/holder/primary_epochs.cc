@@ -1,4 +1,6 @@
 // How a primary drives its guest, and checks what that claims to have done.
+#include <boost/container/small_vector.hpp>
+
 #include <csignal>
 
 #include "protocol/calls/calls.h"
@@ -124,7 +126,7 @@ void Primary::note_activity(const Epoch& epoch, const Secrets& secrets) {
   };
   // An HTTP service gets its inputs through its kernel, which takes them ahead of it.
   const bool in_order = epoch.swaps.empty() || !tenure_.serves_http();
-  std::array<uint64_t, limits::kOutlets> issued{};
+  boost::container::small_vector<uint64_t, limits::kFewOutlets> issued(state().outlets.size());
   for (const GuestSwap& swap : epoch.swaps) {
     take_until(swap.inputs_before);
     const std::string& outlet = state().outlets[swap.outlet];

@@ -17,12 +17,13 @@ OutletNames Primary::outlets_in_use() const {
   return names;
 }
 
-bool Primary::held_up(const std::string& outlet) const {
-  const auto is_held_up = [&] {
-    return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.held_up(outlet)
-                                                             : calls_->cannot_reach(outlet);
+OutletNames Primary::held_up_outlets() const {
+  const auto list = [&] {
+    OutletNames names = streams_.held_up();
+    add_missing(names, calls_->out_of_reach());
+    return names;
   };
-  return bulkhead().ask(is_held_up).value_or(false);
+  return bulkhead().ask(list).value_or(OutletNames{});
 }
 
 OutletNames Primary::fenced_outlets() const {

@@ -154,6 +154,7 @@ bool Restart::replace_earlier() {
 void Restart::record_progress() {
   Journal& journal = tenure_.journal;
   if (!has_releases(devices())) journal.record(as_event(releases_in(devices())));
+  if (has_many_outlets(progress_.next.program.environment)) journal.record(device::ManyOutlets{});
   journal.record(as_event(std::optional(progress_)));
 }
 

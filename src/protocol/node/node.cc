@@ -176,6 +176,7 @@ void NewVm::record_program() {
   if (!recorded.empty()) return;
   Journal journal;
   journal.record(program);
+  if (has_many_outlets(program.environment)) journal.record(device::ManyOutlets{});
   if (!import_after) journal.record(pin(sizes));
   if (!import_after) journal.record(start_of(program, up_after));
   if (concurrency != 0) journal.record(concurrency_event(concurrency));

@@ -71,6 +71,7 @@ void DeviceState::apply(DeviceEvent event) {
                    if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
                  },
                  [&](device::NeedsLevel& now) { needed_level = now.level; },
+                 [&](device::ManyOutlets&) { many_outlets = true; },
                  [](device::SnapshotEnd&) {},
                  [&](device::Import& now) { import = now; },
                  [&](device::Held& now) { origin = std::move(now.origin); },
@@ -120,6 +121,7 @@ void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) 
   emit(device::Held{origin});
   for (const auto& [name, value] : extensions) emit(device::Extension{name.first, name.second, value});
   if (needed_level != 0) emit(device::NeedsLevel{needed_level});
+  if (many_outlets) emit(device::ManyOutlets{});
   emit(device::SnapshotEnd{});
 }
 

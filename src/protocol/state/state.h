@@ -148,6 +148,10 @@ struct NeedsLevel {
   uint32_t level = 0;
 };
 
+// A program of the VM has, has had or is about to have more than `limits::kFewOutlets`. A host of 0.6.0 has
+// no room for them. It cannot read this event, and so does not import or restore such a VM.
+struct ManyOutlets {};
+
 struct SnapshotEnd {};
 
 }  // namespace device
@@ -160,7 +164,7 @@ using DeviceEvent =
                  device::SnapshotEnd, device::Import, device::Inherited, device::Claimed, ClientTable::Owners,
                  ClientTable::Retired, Program, device::Starting, device::Restarted, device::Held,
                  device::Extension, device::OnOutlet, device::Salvaged, device::Filed, device::TableMarks,
-                 device::TableEnd, device::NeedsLevel>;
+                 device::TableEnd, device::NeedsLevel, device::ManyOutlets>;
 
 struct StreamState {
   void apply(device::Issued event) { swaps.push_back(std::move(event.request)); }
@@ -209,6 +213,7 @@ struct DeviceState {
   std::string halted;
   Extensions extensions;
   uint32_t needed_level = 0;
+  bool many_outlets = false;
 };
 
 // Gives the events to record, given the state as it is.

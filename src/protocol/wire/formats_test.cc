@@ -147,6 +147,7 @@ std::map<std::string, DeviceEvent> sample_events() {
       {"TableMarks", TableMarks{.table = TableName::keys, .begin = 1, .indexed = 2, .end = 3, .buckets = 4}},
       {"TableEnd", TableEnd{.table = TableName::replies, .end = 3}},
       {"NeedsLevel", NeedsLevel{.level = 8}},
+      {"ManyOutlets", ManyOutlets{}},
   };
 }
 

@@ -85,6 +85,13 @@ int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
   return 0;
 }
 
+bool has_room_at(const std::vector<SwapNumbers>& outlets, size_t place) {
+  const OutletShares shares(limits::kOpenSwaps, outlets.size());
+  size_t borrowed = 0;
+  for (const SwapNumbers& numbers : outlets) borrowed += shares.borrowed(numbers.open());
+  return shares.has_room(outlets[place].open(), borrowed);
+}
+
 int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
   if (outlet >= guest.outlets.size()) return -ENODEV;
   Memory& memory = guest.memory;
@@ -101,8 +108,7 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
       !memory.allows(call.value, call.value_size, PROT_READ)) {
     return -EFAULT;
   }
-  SwapNumbers& numbers = guest.outlets[outlet];
-  if (numbers.next >= numbers.oldest_open + open_swaps_each(guest.outlets.size())) return -EAGAIN;
+  if (!has_room_at(guest.outlets, outlet)) return -EAGAIN;
   std::optional<std::string_view> expected;
   if (call.expected != 0) expected = memory.readable(call.expected, call.expected_size);
   const std::string_view value = memory.readable(call.value, call.value_size);
@@ -110,7 +116,7 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
   if (expected == KEEL_TOO_LARGE_TEXT || value == KEEL_TOO_LARGE_TEXT) return -EMSGSIZE;
   guest.state.made_swap = 1;
   guest.link.send_swap(outlet, memory.readable(call.key, call.key_size), expected, value);
-  return static_cast<int64_t>(SwapId{outlet, numbers.next++}.pack());
+  return static_cast<int64_t>(SwapId{outlet, guest.outlets[outlet].next++}.pack());
 }
 
 // Only for the kernel.

@@ -31,9 +31,8 @@ void Guest::resume() {
   for (uint32_t seen = link.updates(); link.lease() == Time{} && !link.finishing(); seen = link.updates())
     link.sleep(seen, kWakeLease | kWakeFinish, Time::max());
   const Control& control = channel().control;
-  for (size_t place = 0; place < control.outlets; ++place)
-    outlets.push_back(
-        {.next = control.next_swap.at(place), .oldest_open = control.oldest_open_swap.at(place)});
+  for (const Control::Numbers& numbers : control.swap_numbers | std::views::take(control.outlets.load()))
+    outlets.push_back({.next = numbers.next, .oldest_open = numbers.oldest_open});
   memory_image_.read({0, 1}, state_page_.bytes());
   saved_state_ = state_page_;
   if (state.format == kImageFormat || is_paged(state.format)) {

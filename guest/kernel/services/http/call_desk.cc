@@ -6,13 +6,15 @@
 #include "kernel/services/http/holder_notes.h"
 #include "kernel/services/http/large_response.h"
 #include "kernel/services/http/owed.h"
-#include "protocol/program/outlets.h"
 #include "vm/call_frames.h"
 
 namespace keel::kernel {
 namespace {
 
 using kernel_notes::Order;
+
+// Each outlet may pass its share by one call. With many outlets, the host would have no room for all those.
+constexpr size_t kMostOpenBytes = 2 * limits::kOpenCallBytes - limits::kCallBody;
 
 uint64_t last_write = 0;
 boost::intrusive::list<HeldWrite, SizeNotKept> all_held;
@@ -46,17 +48,30 @@ void HeldWrite::lend(Order loan) {
 }
 
 CallDesk::CallDesk(unsigned outlet, size_t outlets)
-    : outlet_(outlet),
-      most_open_(open_swaps_each(outlets)),
-      most_open_bytes_(limits::kOpenCallBytes / outlets) {
+    : outlet_(outlet), counts_(limits::kOpenSwaps, outlets), bytes_(limits::kOpenCallBytes, outlets) {
   all_desks.push_back(this);
 }
 
+CallDesk::Totals CallDesk::totals() {
+  Totals all;
+  for (const CallDesk* desk : all_desks) {
+    all.borrowed_count += desk->counts_.borrowed(desk->open_count_);
+    all.borrowed_bytes += desk->bytes_.borrowed(desk->open_bytes_);
+    all.bytes += desk->open_bytes_;
+  }
+  return all;
+}
+
 bool CallDesk::has_room(std::optional<Order> loan) const {
-  const auto is_under = [&](size_t count, size_t most) { return count < most + (loan ? most / 3 : 0); };
-  return loan == Order::lend_any ||
-         (is_under(open_count_, most_open_) && is_under(unfinished, limits::kOpenSwaps) &&
-          is_under(open_bytes_, most_open_bytes_));
+  if (loan) {
+    const auto is_under = [](size_t count, size_t most) { return count < most + most / 3; };
+    return loan == Order::lend_any ||
+           (is_under(open_count_, counts_.most) && is_under(unfinished, limits::kOpenSwaps) &&
+            is_under(open_bytes_, bytes_.most));
+  }
+  const Totals all = totals();
+  return counts_.has_room(open_count_, all.borrowed_count) && unfinished < limits::kOpenSwaps &&
+         bytes_.has_room(open_bytes_, all.borrowed_bytes) && all.bytes < kMostOpenBytes;
 }
 
 SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std::string_view body,
@@ -124,15 +139,18 @@ void CallDesk::on_answer(const keel_event& event) {
   leave_share(entry->second);
   open_.erase(entry);
   if (unfinished-- < limits::kOpenSwaps) return;
-  for (CallDesk* desk : all_desks) desk->wake_writers(desk->open_count_ + 1 < desk->most_open_);
+  for (CallDesk* desk : all_desks) desk->wake_writers(desk->open_count_ + 1 < desk->counts_.most);
 }
 
 void CallDesk::leave_share(Open& call) {
   if (call.bytes == 0) return;
-  const bool lacked_bytes = open_bytes_ >= most_open_bytes_;
+  const bool lacked_bytes = open_bytes_ >= bytes_.most;
+  const bool all_lacked_bytes = totals().bytes >= kMostOpenBytes;
   open_bytes_ -= std::exchange(call.bytes, 0);
   --open_count_;
-  wake_writers(lacked_bytes || open_count_ + 1 < most_open_);
+  wake_writers(lacked_bytes || open_count_ + 1 < counts_.most);
+  if (!all_lacked_bytes) return;
+  for (CallDesk* desk : all_desks) desk->wake_writers(true);
 }
 
 void CallDesk::wake_writers(bool all) {

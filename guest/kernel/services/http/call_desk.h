@@ -4,6 +4,7 @@
 
 #include "kernel/services/http/swap_book.h"
 #include "protocol/ports/kernel_notes.h"
+#include "protocol/program/outlets.h"
 
 namespace keel::kernel {
 
@@ -46,11 +47,19 @@ class CallDesk {
     size_t bytes = 0;  // 0 once it has left the outlet's share.
   };
 
+  // Of all desks together.
+  struct Totals {
+    size_t borrowed_count = 0;
+    size_t borrowed_bytes = 0;
+    size_t bytes = 0;
+  };
+
+  static Totals totals();
   void leave_share(Open& call);
 
   const unsigned outlet_;
-  const size_t most_open_;
-  const size_t most_open_bytes_;
+  const OutletShares counts_;
+  const OutletShares bytes_;
   std::map<uint64_t, Open> open_;  // By ticket.
   size_t open_count_ = 0;          // Of those in the share.
   size_t open_bytes_ = 0;

@@ -69,11 +69,12 @@ SwapPointer answered(std::string response) {
 
 bool has_spare_memory() { return call_runner(vm::KernelCall::can_back, kSpareMemory) != 0; }
 
-SwapBook::SwapBook(unsigned outlet)
+SwapBook::SwapBook(unsigned outlet, size_t books)
     : outlet_(outlet),
-      most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
-      old_numbers_(bytes_for(kNumberShare), most_scattered()),
-      paged_numbers_(outlet, bytes_for(kFilterShare)) {
+      divisor_((books + limits::kFewOutlets - 1) / limits::kFewOutlets),
+      most_verdicts_(bytes_for(kVerdictShare) / divisor_ / sizeof(Verdict)),
+      old_numbers_(bytes_for(kNumberShare) / divisor_, most_scattered() / divisor_),
+      paged_numbers_(outlet, bytes_for(kFilterShare) / divisor_) {
   forward(SYS_getrandom, &seed_, sizeof seed_);
   old_numbers_.expected = [outlet] { return numbers_ahead(outlet); };
   old_numbers_.keeps_elsewhere = [this](uint64_t number) { return paged_numbers_.add(number); };
@@ -197,7 +198,7 @@ void SwapBook::on_outcome(const keel_event& event) {
   undecided_.erase(swap.number);
   open_.erase(entry);
   wake_writers(open_.empty());
-  while (decided_bytes_ > (may_grow ? kRecentBytes : kLeastRecentBytes)) forget_oldest(may_grow);
+  while (decided_bytes_ > (may_grow ? kRecentBytes : kLeastRecentBytes) / divisor_) forget_oldest(may_grow);
 }
 
 void SwapBook::forget_oldest(bool may_grow) {
@@ -206,10 +207,10 @@ void SwapBook::forget_oldest(bool may_grow) {
   old_numbers_.add(oldest.verdict.number, may_grow);
   if (!had_scattered && old_numbers_.has_scattered()) {
     note("swap numbers are scattered, and each now takes memory: new ones get 416 after about " +
-         std::to_string(most_scattered()) + " more; take them from a counter");
+         std::to_string(most_scattered() / divisor_) + " more; take them from a counter");
   }
   verdicts_.push_back(oldest.verdict);
-  if (verdicts_.size() > (may_grow ? most_verdicts_ : kLeastVerdicts)) verdicts_.pop_front();
+  if (verdicts_.size() > (may_grow ? most_verdicts_ : kLeastVerdicts / divisor_)) verdicts_.pop_front();
   decided_bytes_ -= oldest.cost();
   decided_.pop_front();
 }

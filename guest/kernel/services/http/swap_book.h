@@ -36,7 +36,7 @@ bool has_spare_memory();  // The VM's last memory is for system calls, and for t
 // A method that throws std::bad_alloc can be called again, and makes no second swap.
 class SwapBook {
  public:
-  explicit SwapBook(unsigned outlet);
+  SwapBook(unsigned outlet, size_t books);
 
   unsigned outlet() const { return outlet_; }
   // Makes the swap if its number is new. Null if too many are open, a restart holds new ones back, or the
@@ -73,6 +73,7 @@ class SwapBook {
   void forget_oldest(bool may_grow);
 
   unsigned outlet_;
+  size_t divisor_;  // Of each limit on memory, so that many books take no more than a few can.
   uint64_t seed_ = 0;
   Swaps undecided_;
   Swaps open_;                   // The same, by the numbers of the VM's stream.
