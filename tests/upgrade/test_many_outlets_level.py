@@ -37,7 +37,8 @@ def test_a_ninth_outlet_is_refused_until_the_level_has_risen(tmp_path):
             cluster.keel("vm", "set", "old", *BETWEEN_REQUESTS)
             cluster.keel(*restart)
             assert old.call(f"/{MANY[-1]}/pay", "ninth") == (201,)
-            assert [seen.headers["Idempotency-Key"] for seen in bank.arrivals["/v1/pay"]] == ["eighth", "ninth"]
+            keys = [seen.headers["Idempotency-Key"] for seen in bank.arrivals["/v1/pay"]]
+            assert keys == ["eighth", "ninth"]
 
             cluster.keel("vm", "export", "old", tmp_path / "export")
             with pytest.raises(CommandFailed, match="newer"):
