@@ -6,8 +6,9 @@ namespace keel::sim {
 
 // Gives every seat of a VM that has no spares the same one, as a controller may where each host has its own
 // rack.
-inline void choose_spares(World& world, const std::string& vm) {
-  const auto with_spares = [names = world.names()](const VmRecord& record) -> Result<Goal> {
+inline void choose_spares(World& world, const std::string& vm, std::vector<HostId> among = {}) {
+  if (among.empty()) among = world.names();
+  const auto with_spares = [names = std::move(among)](const VmRecord& record) -> Result<Goal> {
     Goal goal = record.goal;
     const auto unused = std::ranges::find_if(
         names, [&](const HostId& host) { return std::ranges::count(goal.hosts, host) == 0; });

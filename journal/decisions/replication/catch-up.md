@@ -107,7 +107,7 @@ off because the log was kept from what it had applied, not from what it held. Ch
 Each shipment names the checkpoint at which its pages were read. The replica refuses pages that are older than what it has applied,
 and applying the log over newer ones is harmless. Log and pages share the link equally, so one pass is enough, however fast the guest writes.
 
-A host sends four copies at once, within `copy_mib_per_s`, except that a copy on which a commit waits has no limit.
+A host sends four copies at once, and one more to each host that is being sent none, within `copy_mib_per_s`, except that a copy on which a commit waits has no limit.
 
 A replica with a bad page stops taking the log, but keeps it and still votes. It asks the VM's other hosts for the page by its recorded checksum.
 A checksum names the content, so any replica may answer, even one that is behind or damaged elsewhere.

@@ -1,4 +1,5 @@
 // Spare hosts that stand in for a backup. D is the spare of every seat.
+#include "protocol/flow/constants.h"
 #include "protocol/timing.h"
 #include "sim/scenarios/scenario.h"
 #include "sim/spares.h"
@@ -301,6 +302,26 @@ TEST_P(BesideASlowBackup, ADeadOneIsStoodInForAndThenBothAreReplaced) {
   EXPECT_EQ(generation(), 1);
   C.disk.queue.reset();
   EXPECT_EQ(recover(), "");
+}
+
+// A sends more copies to D than it has slots, and the last of its VMs has E as its spare.
+TEST_F(StandIn, CopiesToASlowOneHoldUpNoneToAnother) {
+  const auto launch_with = [&](const std::string& name, const Host& spare) {
+    launch(name, {A.name, B.name, C.name}, {4096, 4096});
+    choose_spares(world, name, {spare.name});
+  };
+  for (int number = 0; number < flow::kCopiesAtOnce; ++number) launch_with(fmt::format("to-d-{}", number), D);
+  launch_with("to-e", E);
+  wait(1s);
+  world.network.cap(A.index, 1 * MiB, D.index);
+  // Its copy is ready to begin only when the others have every slot.
+  const auto rule = drop(from(A) & to(E) & a<CopyBegin>());
+  C.lose_power();
+  ASSERT_TRUE(within(3s, [&] { return count(EventKind::copy_started) > flow::kCopiesAtOnce + 1; }));
+  wait(500ms);
+  lift(rule);
+  EXPECT_TRUE(world.poll_until([&] { return world.fully_protected(vm("to-e")); }, 3s));
+  EXPECT_EQ(count(EventKind::copy_finished), 1) << "the others should still be crawling";
 }
 
 TEST_F(StandIn, NoneIsCalledWhileEveryMemberIsSlow) {

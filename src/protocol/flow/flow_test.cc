@@ -362,12 +362,24 @@ TEST(CopyBudget, ReservationsWaitForThoseBeforeThem) {
 }
 
 TEST(CopyBudget, AllowsAFewCopiesAtOnce) {
-  const CopyBudget budget(1 * MiB);
+  CopyBudget budget(1 * MiB);
   std::vector<CopyBudget::Slot> slots;
-  while (auto slot = budget.take_slot()) slots.push_back(std::move(slot));
+  while (auto slot = budget.take_slot({"a"})) slots.push_back(std::move(slot));
   EXPECT_EQ(std::ssize(slots), kCopiesAtOnce);
   slots.pop_back();
-  EXPECT_TRUE(budget.take_slot());
+  EXPECT_TRUE(budget.take_slot({"a"}));
+}
+
+TEST(CopyBudget, AllowsOneMoreToEachHostThatHasNone) {
+  CopyBudget budget(1 * MiB);
+  std::vector<CopyBudget::Slot> slots;
+  while (auto slot = budget.take_slot({"slow"})) slots.push_back(std::move(slot));
+  const CopyBudget::Slot first = budget.take_slot({"a"});
+  EXPECT_TRUE(first);
+  EXPECT_FALSE(budget.take_slot({"a"}));
+  EXPECT_TRUE(budget.take_slot({"b"}));
+  slots.pop_back();
+  EXPECT_FALSE(budget.take_slot({"slow"})) << "the extra one counts among the few";
 }
 
 }  // namespace

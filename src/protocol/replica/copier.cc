@@ -36,7 +36,7 @@ void Copier::tick() {
 }
 
 bool Copier::has_slot() {
-  if (!slot_) slot_ = feed_.context.copies.take_slot();
+  if (!slot_) slot_ = feed_.context.copies.take_slot(to_);
   return slot_ || feed_.urgent;
 }
 
