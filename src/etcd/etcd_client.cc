@@ -73,16 +73,18 @@ void EtcdClient::run(etcd::TxnRequest request, std::atomic<uint64_t>* sent, Call
     finish(id, fail(code, "etcd is unavailable: {}", pending.problem));
   });
   attempt(id, preferred_);
-  review_after(id, std::clamp(2 * slowest_, kLeastPatience, kMostPatience));
+  pending.patience = std::clamp(2 * slowest_, kLeastPatience, kMostPatience);
+  review_later(id);
 }
 
-void EtcdClient::review_after(uint64_t id, Duration patience) {
+void EtcdClient::review_later(uint64_t id) {
   Pending& pending = pending_.at(id);
-  pending.next_review.after(patience, [this, id, patience, &pending] {
+  pending.next_review.after(pending.patience, [this, id, &pending] {
     pending.overdue = true;
     if (steady_now() - pending.latest.made_at >= kRepeatAnyway) attempt_next(id);
-    lookout_.ask();
-    review_after(id, std::min(2 * patience, kMostPatience));
+    lookout_.ask(term_);
+    pending.patience = std::min(2 * pending.patience, kMostPatience);
+    review_later(id);
   });
 }
 
@@ -92,12 +94,13 @@ void EtcdClient::on_serving(size_t member, uint64_t term, Duration took) {
   // more.
   if (took > kLeastPatience && lookout_.answered_alone(member)) preferred_ = member;
   for (auto& [id, pending] : pending_) {
-    if (!pending.overdue) continue;
+    if (!pending.done) continue;  // It asks for the members' status.
     // What was passed to an earlier leader may be lost, and its member would not say so for seconds.
-    if (pending.latest.failed || pending.latest.term < term) {
+    if (pending.latest.term < term || (pending.overdue && pending.latest.failed)) {
       repeat(id, member);
       continue;
     }
+    if (!pending.overdue) continue;
     // The member that has the request gets as long again to show that it serves too.
     pending.next_attempt.after(kLeastHeadStart + took, [this, id, member, at = pending.latest.member] {
       if (at != member && lookout_.is_silent(at) && !lookout_.is_silent(member)) repeat(id, member);
@@ -115,6 +118,8 @@ void EtcdClient::repeat(uint64_t id, size_t member) {
     for (const auto& [asked, call] : pending.attempts) channels_[asked].cancel(call);
   }
   attempt(id, member);
+  // The whole fleet repeats its requests now, and more questions would only delay their answers.
+  review_later(id);
 }
 
 void EtcdClient::attempt_next(uint64_t id) {
@@ -152,7 +157,7 @@ void EtcdClient::answered(uint64_t id, size_t attempt, const Result<std::string>
   if (pending.attempts.size() >= channels_.size()) return;
   if (error.code == Errc::unavailable) return attempt_next(id);
   pending.overdue = true;
-  lookout_.ask();
+  lookout_.ask(term_);
 }
 
 void EtcdClient::finish(uint64_t id, Result<etcd::TxnResponse> result) {

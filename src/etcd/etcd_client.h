@@ -41,6 +41,7 @@ class EtcdClient {
     Callback<etcd::TxnResponse> done;
     TopUp top_up;
     Time began = steady_now();
+    Duration patience{};  // Until its next review.
     bool overdue = false;
     struct {
       size_t member = 0;
@@ -56,7 +57,7 @@ class EtcdClient {
     Timer deadline;
   };
 
-  void review_after(uint64_t id, Duration patience);
+  void review_later(uint64_t id);
   void on_serving(size_t member, uint64_t term, Duration took);
   void repeat(uint64_t id, size_t member);
   void attempt_next(uint64_t id);

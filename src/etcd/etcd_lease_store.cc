@@ -131,10 +131,10 @@ class BatchingStore final : public EtcdLeaseStore {
   }
 
   static bool writes(const Call& call) { return call.operation.has_request_txn(); }
+  static bool only_reads(const Batch& batch) { return std::ranges::none_of(batch, writes); }
 
   // A claim does not wait for a routine read, which a distant store may take a third of a second over.
   bool may_send() const {
-    const auto only_reads = [](const Batch& batch) { return std::ranges::none_of(batch, writes); };
     return out_.empty()
                ? !waiting_.empty()
                : out_.size() == 1 && only_reads(out_.front()) && std::ranges::any_of(waiting_, writes);
@@ -191,7 +191,9 @@ class BatchingStore final : public EtcdLeaseStore {
           out_.erase(batch);
           hand_out(answered, result);
         },
-        [this, batch](etcd::TxnRequest& repeated) { return fill(*batch, repeated, out_.size() == 1); });
+        [this, batch](etcd::TxnRequest& repeated) {
+          return fill(*batch, repeated, out_.size() == 1 || !only_reads(*batch));
+        });
   }
 
   void hand_out(const Batch& batch, const Result<etcd::TxnResponse>& result) {

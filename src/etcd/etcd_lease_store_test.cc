@@ -194,7 +194,7 @@ TEST_F(ThreeEtcds, TheLookoutTellsOfAFrozenMemberAndOfTheNextLeader) {
   Lookout lookout(members, [&](size_t member, uint64_t term, Duration) { terms[member] = term; });
   const auto sees = [&](const std::function<bool()>& reached) {
     for (int round = 0; round < 300 && !reached(); ++round) {
-      lookout.ask();
+      lookout.ask(0);
       test::run_for(context, 100ms);
     }
     return reached();
@@ -209,6 +209,48 @@ TEST_F(ThreeEtcds, TheLookoutTellsOfAFrozenMemberAndOfTheNextLeader) {
   }));
   etcd.signal(leader, SIGCONT);
   EXPECT_TRUE(sees([&] { return terms.at(leader) > before; }));
+}
+
+// No real term is that high, so it shows that the member's refusal was understood, with no second read.
+TEST_F(ThreeEtcds, TheLookoutTakesAReadThatAnElectionEndsForALaterTerm) {
+  constexpr uint64_t kKnownTerm = 1000;
+  const Tls tls = authority.tls({"h1", Role::host});
+  std::deque<GrpcChannel> members;
+  for (const Address& address : etcd.options().members)
+    members.emplace_back(context.get_executor(), tls, address, "");
+  std::map<size_t, uint64_t> terms;
+  Lookout lookout(members, [&](size_t member, uint64_t term, Duration) { terms[member] = term; });
+  lookout.ask(0);
+  ASSERT_TRUE(test::run_until(context, [&] { return terms.size() == 3; }));
+
+  // All stand still until they have been sent their reads, so that the election cannot come first.
+  const size_t leader = etcd.leader();
+  for (size_t member = 0; member < 3; ++member) etcd.signal(member, SIGSTOP);
+  lookout.ask(kKnownTerm);
+  test::run_for(context, 20ms);
+  etcd.signal((leader + 1) % 3, SIGCONT);
+  etcd.signal((leader + 2) % 3, SIGCONT);
+  EXPECT_TRUE(test::run_until(context, [&] {
+    return std::max(terms.at((leader + 1) % 3), terms.at((leader + 2) % 3)) == kKnownTerm + 1;
+  }));
+}
+
+// A host often has a routine read out when a site is lost. Writes of one transaction share a revision.
+TEST_F(ThreeEtcds, WritesThatWaitForAnElectionGoTogetherThoughAReadWaitsToo) {
+  ASSERT_TRUE(writes("before"));
+  const size_t leader = etcd.leader();
+  std::vector<Revision> revisions;
+  for (size_t member = 0; member < 3; ++member) etcd.signal(member, SIGSTOP);
+  store->get("routine", [](const Result<Entry>&) {});
+  for (const char* key : {"first", "second", "third"}) {
+    test::run_for(context, 5ms);
+    store->swap(key, 0, key,
+                [&](const Result<Swapped>& got) { revisions.push_back(got.value().now.revision); });
+  }
+  etcd.signal((leader + 1) % 3, SIGCONT);
+  etcd.signal((leader + 2) % 3, SIGCONT);
+  ASSERT_TRUE(test::run_until(context, [&] { return revisions.size() == 3; }));
+  EXPECT_THAT(revisions, testing::Each(revisions.front()));
 }
 
 // They join its batch when that is repeated.

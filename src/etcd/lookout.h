@@ -1,6 +1,7 @@
 // Finds out, when a request is overdue, which members can serve it and whether their leader has changed.
 // It gives each member one small read. A member holds a read for as long as it has no leader that a majority
-// follows, so the answer comes just when an election ends, and nobody has to poll.
+// follows, so the answer comes just when an election ends, and nobody has to poll. The answer may be that the
+// leader has changed, which is news enough: a second read would only stand before the fleet's claims.
 #pragma once
 
 #include <deque>
@@ -15,11 +16,12 @@ std::string read_through_leader();
 
 class Lookout {
  public:
+  // The member's term is at least `term`.
   using Serves = std::function<void(size_t member, uint64_t term, Duration took)>;
 
   Lookout(std::deque<GrpcChannel>& members, Serves serves);
 
-  void ask();  // Those that hold no read already.
+  void ask(uint64_t known_term);  // Those that hold no read already.
   bool is_silent(size_t member) const { return !questions_[member].answered; }
   bool answered_alone(size_t member) const;
 
@@ -30,7 +32,7 @@ class Lookout {
     bool answered = false;
   };
 
-  void ask(size_t member, bool may_ask_again);
+  void ask_member(size_t member, uint64_t known_term);
 
   std::deque<GrpcChannel>& members_;
   Serves serves_;
