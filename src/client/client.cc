@@ -334,14 +334,20 @@ bool ApiClient::was_in_doubt() const { return session_->was_in_doubt(); }
 
 Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view route, HttpCall call) {
   call.target = fmt::format("/v1/hosts/{}{}", url_escape(host.value), route);
+  const auto learn = [this](const HostId& name, const std::string& text) {
+    const Result<Address> address = parse_address(text);
+    if (address && session_->address_of(name) == nullptr) session_->add_host(name, *address);
+  };
+  if (session_->address_of(host) == nullptr) {
+    const Result<Json> known = get("/v1/hosts/-/peers");
+    if (!known) return pass_on(known);
+    for (const auto& [name, address] : known->at("peers").items()) learn({name}, address);
+  }
+  // It may have just joined. This comes last, since it reads every VM's record and surveys every host.
   if (session_->address_of(host) == nullptr) {
     const Result<Json> listed = get("/v1/hosts");
     if (!listed) return pass_on(listed);
-    for (const Json& known : listed->at("hosts")) {
-      const Result<Address> address = parse_address(known.at("api_address").get<std::string>());
-      if (address && session_->address_of({known.at("name")}) == nullptr)
-        session_->add_host({known.at("name")}, *address);
-    }
+    for (const Json& each : listed->at("hosts")) learn({each.at("name")}, each.at("api_address"));
   }
   const Address* address = session_->address_of(host);
   if (address == nullptr) return fail(Errc::not_found, "there is no host named {}", host);

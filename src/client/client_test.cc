@@ -51,6 +51,14 @@ class ApiClientTest : public ::testing::Test {
   void serve(const std::string& name, Mood& mood, const HttpRequest& request, HttpRespond respond) {
     const bool probe = request.path.front() == "healthz";
     calls_ += probe ? 0 : 1;
+    // Both name a host that the profile lacks, at the first one's address.
+    const std::string first = to_string(servers_.front()->address());
+    if (request.path.back() == "peers")
+      return respond({.body = to_text(Json{{"peers", {{"known", first}}}})});
+    if (request.path.back() == "hosts") {
+      ++surveys_;
+      return respond({.body = to_text(Json{{"hosts", {Json{{"name", "new"}, {"api_address", first}}}}})});
+    }
     if (!probe && mood == Mood::freezes_on_a_call) mood = Mood::frozen;
     if (mood == Mood::frozen || (!probe && mood == Mood::slow)) return held_.push_back(std::move(respond));
     if (mood == Mood::slow && !held_.empty() && ++probes_while_held_ == 5) held_.back()({.body = name});
@@ -70,6 +78,7 @@ class ApiClientTest : public ::testing::Test {
   std::vector<HttpRespond> held_;
   std::thread thread_;
   std::atomic<int> calls_ = 0;
+  std::atomic<int> surveys_ = 0;
   int probes_while_held_ = 0;
 };
 
@@ -77,6 +86,15 @@ TEST_F(ApiClientTest, SendsNoCallToAFrozenHost) {
   ApiClient client = start({Mood::frozen, Mood::frozen, Mood::frozen, Mood::well, Mood::frozen});
   EXPECT_EQ(client.call({.target = "/x"}).value().body, "h4");
   EXPECT_EQ(calls_, 1);
+}
+
+TEST_F(ApiClientTest, SurveysTheClusterForAnAddressOnlyIfItsHostLacksIt) {
+  ApiClient client = start({Mood::well});
+  EXPECT_EQ(client.call_host({"known"}, "/report").value().body, "h1");
+  EXPECT_EQ(surveys_, 0);
+  EXPECT_EQ(client.call_host({"new"}, "/report").value().body, "h1");
+  EXPECT_EQ(client.call_host({"none"}, "/report").error().code, Errc::not_found);
+  EXPECT_EQ(surveys_, 2);
 }
 
 TEST_F(ApiClientTest, LeavesAHostThatFreezesOrDropsTheCall) {
