@@ -19,10 +19,13 @@ from test_bench import KEEL, ROOT, bench, small
 
 
 def test_a_fleets_file_has_nine_equal_racks_and_outlives_any_site(tmp_path):
-    text = cluster_file([f"127.0.1.{i + 1}" for i in range(18)], "127.0.2.1", str(tmp_path / "state"))
+    hosts = [f"127.0.1.{i + 1}" for i in range(18)]
+    lease_members = [f"127.0.3.{i + 1}" for i in range(5)]
+    text = cluster_file(hosts, lease_members, "127.0.2.1", str(tmp_path / "state"))
     cluster = tomllib.loads(text)
     assert list(Counter((host["site"], host["rack"]) for host in cluster["host"]).values()) == [2] * 9
     assert Counter(member["site"] for member in cluster["lease_member"]) == {"s0": 2, "s1": 2, "s2": 1}
+    assert [member["address"] for member in cluster["lease_member"]] == lease_members
 
     (tmp_path / "cluster.toml").write_text(text)
     run(ROOT / "lab/fleet/pack", KEEL.parents[1], tmp_path / "kit")
@@ -64,7 +67,7 @@ def test_the_tables_of_a_run_agree_with_its_report(tmp_path):
     records = [json.loads(line) for line in lines.splitlines()]
     counted = [each for each in records if each["record"] == "instruction" and each["scheduled"] >= 0]
     assert len(counted) == report["instructions"]
-    for name in [*records[0]["hosts"], "bench"]:
+    for name in [*records[0]["hosts"], "bench", "lease0"]:
         shutil.copy(samples / "bank.csv", samples / f"{name}.csv")
 
     command = [sys.executable, "-m", "fleet.tables", tmp_path / "records", samples, "--between", "0", "4"]

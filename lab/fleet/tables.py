@@ -54,6 +54,9 @@ class Run:
     def print_usage(self, hosts: Iterable[str], start: float, end: float) -> None:
         used = [self.machines[host].usage(start, end) for host in hosts]
         others = [self.machines[name].usage(start, end) for name in ("bank", "bench")]
+        members = [machine.usage(start, end) for name, machine in self.machines.items()
+                   if name.startswith("lease")]
+        others.append(min(members, key=lambda usage: usage.idle))
 
         def row(name: str) -> list[str]:
             values = [getattr(usage, name) for usage in used]
@@ -62,7 +65,8 @@ class Run:
             style = ".1f" if name == "sent_mb_s" else ".0%"
             return [name.replace("_", " "), *(format(value, style) for value in shown)]
 
-        table(f"From {start:.1f} to {end:.1f} s", ["Hosts' mean", "90%", "Most", "Bank", "Generator"],
+        table(f"From {start:.1f} to {end:.1f} s",
+              ["Hosts' mean", "90%", "Most", "Bank", "Generator", "The busiest lease member"],
               (row(field.name) for field in dataclasses.fields(Usage)))
 
     def print_waits(self, start: float, end: float) -> None:
@@ -160,7 +164,8 @@ class Run:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", type=Path, help="from keel check --records")
-    parser.add_argument("samples", type=Path, help="a folder with each HOST.csv, bank.csv and bench.csv")
+    parser.add_argument("samples", type=Path,
+                        help="a folder with each hN.csv and leaseN.csv, bank.csv and bench.csv")
     parser.add_argument("--between", nargs=2, type=float, required=True, metavar="S",
                         help="a stretch of the run with a steady load and no fault")
     options = parser.parse_args()
