@@ -31,6 +31,7 @@ class Connections {
   // Whether a VM that has so many requests open may send the host another.
   bool has_credit(const std::string& host, size_t open, Door door = Door::api);
   Gateway& gateway_of(const std::string& host) { return hosts_.at(host).gateway; }
+  Time& last_reply_of(const std::string& host) { return hosts_.at(host).last_reply; }  // To any inbox.
   size_t size() const { return hosts_.size(); }
   bool has(const std::string& name) const { return hosts_.contains(name); }
   const std::string& name_in_turn(size_t turn) const {
@@ -47,6 +48,7 @@ class Connections {
 
     Address address;
     Gateway gateway{{address.host, cluster::kGatewayPort}};
+    Time last_reply = kLongAgo;
     HttpClient http;
   };
 

@@ -43,6 +43,15 @@ Duration InboxClient::patience() const {
 
 bool InboxClient::silent() const { return steady_now() - heard_ > patience(); }
 
+// A host that answers nobody is not merely loaded, so the first copy goes as soon as the Python client's
+// would. The usual reply is no guide then: the replies that end other VMs' outages stretch it.
+bool InboxClient::needs_copy(const Request& oldest) const {
+  const Time now = steady_now();
+  const Time hosts_last_sign = std::max(oldest.sent, connections_.last_reply_of(oldest.host));
+  if (extras_.empty() && now - hosts_last_sign >= kLeastPatience) return true;
+  return now - oldest.sent >= patience() && extras_.size() < kMostExtras;
+}
+
 // The other members in turn. They are the likeliest to be the next primary.
 std::string InboxClient::other_host() {
   for (size_t tries = 0; tries < route_.members.size(); ++tries) {
@@ -75,6 +84,7 @@ void InboxClient::send(uint64_t number, Request& request, std::string host) {
 void InboxClient::on_response(uint64_t number, Connections::CallId call, const std::string& host,
                               Result<HttpResponse> response) {
   const bool replied = response && response->status == 200;
+  if (response) connections_.last_reply_of(host) = steady_now();
   const auto extra = std::ranges::find_if(
       extras_, [&](const Extra& other) { return other.call == call && other.host == host; });
   const bool was_extra = extra != extras_.end();
@@ -173,7 +183,7 @@ void InboxClient::on_tick() {
   }
 
   const auto& [number, oldest] = *open_.begin();
-  if (now - oldest.sent < patience() || extras_.size() >= kMostExtras) return;
+  if (!needs_copy(oldest)) return;
   // The primary has a turn too: the first attempt may have gone elsewhere, or into a connection that died.
   const std::string host = extras_.size() == 2 ? route_.primary : other_host();
   if (extras_.size() == 2 || std::ranges::count(extras_, host, &Extra::host) == 0) {

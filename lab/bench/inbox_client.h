@@ -54,6 +54,7 @@ class InboxClient final : public Courier {
   void on_tick();
   Duration patience() const;
   bool silent() const;
+  bool needs_copy(const Request& oldest) const;
   std::string other_host();
 
   Connections& connections_;

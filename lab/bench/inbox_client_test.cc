@@ -85,6 +85,20 @@ TEST_F(InboxClientTest, FindsTheNewPrimaryThroughABackupAndSendsTheRestThere) {
   EXPECT_EQ(client->span(), 0U);
 }
 
+TEST_F(InboxClientTest, WaitsLongerThanUsualOnlyForAHostThatAnswersOthers) {
+  connections->usual_reply = 1h;
+  connections->last_reply_of("h1") = steady_now() + 1h;
+  submit("first");
+  const Call held = take("h1", "1");
+  test::run_for(context, 200ms);
+  EXPECT_THAT(calls["h2"], testing::IsEmpty());
+
+  connections->last_reply_of("h1") = kLongAgo;
+  const Time silent_from = steady_now();
+  const Call copy = take("h2", "1");
+  EXPECT_LT(steady_now() - silent_from, 1s);
+}
+
 TEST_F(InboxClientTest, RetriesABusyOrBrokenCallUnderTheSameNumber) {
   submit("first");
   take("h1", "1").respond({.status = 429});
