@@ -46,6 +46,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Noticing a dead host](decisions/failover/detection.md)
 - [Back within a second from partial failures](decisions/failover/partial-failures.md)
 - [Back in half a second after a site's loss](decisions/failover/half-a-second.md)
+- [Claims, first payments and copies at full size](decisions/failover/claims-at-full-size.md)
 - [A spare relieves a takeover, and one table of reasons to leave](decisions/failover/relief-and-succession.md)
 - [The tail of the three seconds](decisions/failover/the-tail-of-the-three-seconds.md)
 - [Placement goes through the controller, onto a ring](decisions/failover/placement.md)
