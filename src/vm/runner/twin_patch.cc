@@ -65,12 +65,12 @@ char* write_sequence(char* out, std::string_view bytes, size_t repeats) {
 
 Differences::Differences(char* twin, const char* content, const char* next_twin, const char* next_content)
     : content_(content) {
-  // This loop has no branch to mispredict, which would stop the fetching. It fetches into the second cache: a
-  // line that is fetched past that is often gone again before the next page is compared.
+  // This loop has no branch to mispredict, which would stop the fetching. It fetches into every cache: a line
+  // that skips the second is often gone again before its page is compared, and one that stops there is late.
   uint64_t lines = 0;
   for (size_t piece = 0; piece < kPieces; piece += 2) {
-    _mm_prefetch(next_twin + piece * kPiece, _MM_HINT_T1);
-    _mm_prefetch(next_content + piece * kPiece, _MM_HINT_T1);
+    _mm_prefetch(next_twin + piece * kPiece, _MM_HINT_T0);
+    _mm_prefetch(next_content + piece * kPiece, _MM_HINT_T0);
     const __m256i bits =
         (load(twin, piece) ^ load(content, piece)) | (load(twin, piece + 1) ^ load(content, piece + 1));
     lines |= static_cast<uint64_t>(_mm256_testz_si256(bits, bits) == 0) << piece / 2;
