@@ -21,6 +21,9 @@ constexpr int kServingTurn = 6;
 // A service's runtime keeps thousands of pages hot. A cut compares them all, and so empties the processor's
 // cache.
 constexpr int kServicesTurn = 16;
+// Beyond this, packets earn an epoch no overdraft. A stream would fill all of that, and so have only one
+// epoch under way, with no overlap of its sending and its commits.
+constexpr size_t kStreamBytes = 256 * KiB;
 constexpr size_t kHotPagesForEachNew = 4;
 constexpr Duration kTrimAfter = 1s;
 constexpr Duration kLongestRun = 250ms;  // So that a guest which only computes does not seem to stand still.
@@ -53,8 +56,10 @@ bool Scheduler::count_answers() {
 // An output does not wait for a single other input, which may be the start of a long job. A service's does,
 // since its cuts cost as much as its requests. Nothing shows which packets have been answered.
 bool Scheduler::serving() const {
-  if (guest_.link.uncut().packets_taken > 1 || guest_.inputs.has(kPackets)) return true;
-  const size_t least = guest_.link.uncut().output_bytes == 0 || is_service() ? 1 : 2;
+  const DaemonLink::Uncut& uncut = guest_.link.uncut();
+  if (uncut.output_bytes < kStreamBytes && (uncut.packets_taken > 1 || guest_.inputs.has(kPackets)))
+    return true;
+  const size_t least = uncut.output_bytes == 0 || is_service() ? 1 : 2;
   return unanswered_ >= least || (unanswered_ + 1 == least && guest_.inputs.has(kAnyEvent));
 }
 
