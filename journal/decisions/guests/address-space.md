@@ -68,3 +68,10 @@ What remains of the first is spread thinly over half a million system calls, eac
 
 The image has a format number. Format 1 has no page table, so the runner makes one as it resumes. Format 3 allows absent pages.
 Format 4 allows pages that are copied on write. An image takes it when its program starts a process.
+
+## Two limits that stay
+
+A reservation of 8 TiB, and a mapped file that is larger than the memory, both got a bare `ENOMEM`. The console now says why. Neither limit was lifted:
+
+- Page numbers have 32 bits, and the kernel and the stack have fixed places at 4 and 8 TiB, which running guests hold pointers to. More room needs a new image format, with both layouts kept.
+- A mapping is a copy in the VM's memory. A larger one needs pages to be evicted, and written back first, which nothing in the kernel does yet.

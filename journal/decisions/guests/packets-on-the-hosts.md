@@ -114,7 +114,7 @@ The hosts and the guest share a thread, a commit is a wait of 0.2 ms, and no che
 A thousand connections that each send 64 KiB at the same instant overfill the queues: the guest had 39 to 471 timeouts in a run. The profile is flat.
 That suggested that the TUN device needs no offloads for 200 MB/s, but [with a real VM it did](speed-of-connections.md).
 
-Eleven deliberate faults, from an early release to a missing reset, each failed a test. The fuzzers ran for 210,000 and 160,000 inputs, and found nothing.
+Eleven deliberate faults, from an early release to a missing reset, each failed a test. The fuzzers ran for 210,000 and 160,000 inputs, and found nothing. Nor did a later minute each, of 464,000 inputs for the stack, 128,000 for the device and 279,000 for the tunnel.
 The tests' failovers lose packets but never set the guest back, which only the stack's own tests do.
 
 ## Rules and addresses
@@ -140,6 +140,9 @@ An independent test exported a VM, gave it a rule, let it pay, deleted it and im
 | Hold copies in a cluster that has ever had a rule | The copy may go to a new cluster |
 | Mark the copy, and stop it when it gets a rule | A service that was restored long ago would stop |
 | Mark the copy, and ignore its rules until its calls are accepted | Built. It runs on meanwhile, and its status says why it has no connections |
+
+Such a VM announced nothing, so a tunnel was told that its primary could not be heard. It now announces that it has no rules, and the edge names the command.
+That refusal is one that the tunnel tries again after, or it could race with the acceptance.
 
 ## A tunnel's source
 
