@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 
 #include <boost/algorithm/string.hpp>
+#include <boost/endian/conversion.hpp>
 
 #include "client/sha256.h"
 
@@ -13,14 +14,14 @@ constexpr char kPerTry = '!';  // Before a declared name, for a header that diff
 
 // Many servers take an underscore for a dash.
 std::string plain_name(std::string name) {
-  boost::to_lower(name, std::locale::classic());
-  std::ranges::replace(name, '_', '-');
+  for (char& c : name) c = c == '_' ? '-' : c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
   return name;
 }
 
 bool has_any(const std::string& name, std::initializer_list<std::string_view> wanted) {
   const std::string words = '-' + name + '-';
-  return std::ranges::any_of(wanted, [&](std::string_view word) { return boost::contains(words, word); });
+  return std::ranges::any_of(wanted,
+                             [&](std::string_view word) { return words.find(word) != std::string::npos; });
 }
 
 // Services name these headers as they like, but nearly always from the same few words.
@@ -120,7 +121,7 @@ std::string without_balancers_cookies(const HttpRequest& request) {
 }  // namespace
 
 uint64_t short_hash(std::string_view key, std::string_view text) {
-  return from_hex(sha256(fmt::format("{}\n{}", key, text)).substr(0, 16)) | 1;
+  return boost::endian::load_big_u64(sha256_bytes(fmt::format("{}\n{}", key, text)).data()) | 1;
 }
 
 Caller caller_of(const HttpRequest& request, const Terms& terms, const std::string& key) {
