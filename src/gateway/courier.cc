@@ -80,12 +80,13 @@ void Courier::send(const std::shared_ptr<Errand>& errand) {
   attempt.awaits = next_list(*errand->lane);
   attempt.count_wait(ports_.now() - errand->began);
   // During a restart, the host holds it for as long as it is awaited.
-  const auto is_given_up = [now = ports_.now, until = errand->began + kLongestHold,
-                            has_left = errand->has_left] { return now() >= until || has_left(); };
+  auto is_given_up = [now = ports_.now, until = errand->began + kLongestHold, has_left = errand->has_left] {
+    return now() >= until || has_left();
+  };
   ports_.submit(std::move(attempt), lifetime_.guard([this, errand](Result<std::string> reply) {
     answered(errand, std::move(reply));
   }),
-                is_given_up);
+                std::move(is_given_up));
 }
 
 void Courier::answered(const std::shared_ptr<Errand>& errand, Result<std::string> reply) {

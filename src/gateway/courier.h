@@ -21,7 +21,7 @@ struct Delivery {
   bool may_have_run = false;  // For an error. It says nothing of other requests with the same key.
 };
 
-// For the core thread.
+// For the gateway's thread.
 class Courier {
  public:
   static constexpr Duration kLongestHold = 120s;

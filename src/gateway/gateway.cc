@@ -144,12 +144,9 @@ void Gateway::route(const CallPointer& call, Copy copy) {
 
   call->vm_has_all_keys = !exposure->has_lost_keys;
   Submission submission{.vm = exposure->vm, .vm_id = exposure->vm_id, .idempotency = std::move(*idempotency)};
-  run_soon(core_, [this, call, copy, submission = std::move(submission),
-                   head = head_for_program(request, *certificate)]() mutable {
-    submission.count_wait(steady_now() - call->arrived);
-    courier_.deliver(std::move(submission), head, call->request.body, call->request.caller_has_left,
-                     std::bind_front(&Gateway::answer, this, call, copy));
-  });
+  submission.count_wait(steady_now() - call->arrived);
+  courier_.deliver(std::move(submission), head_for_program(request, *certificate), request.body,
+                   request.caller_has_left, std::bind_front(&Gateway::answer, this, call, copy));
 }
 
 // So a hostname works on every host as soon as the command that exposed it has returned.
@@ -172,7 +169,6 @@ Result<std::optional<ClientCertificate>> Gateway::check_caller(const Exposure& e
   });
 }
 
-// On the core thread.
 void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
   const bool vm_has_gone = !delivery.reply && delivery.reply.error().code == Errc::not_found;
   if (vm_has_gone && !delivery.may_have_run && copy == Copy::as_it_is) return refresh_and_route(call);

@@ -18,20 +18,33 @@ constexpr Duration kCutOff = kPollEvery * 7 / 2;
 constexpr size_t kHostsToAsk = 6;
 constexpr Duration kBetweenQuestions = 250ms;  // To one VM, however many strangers ask.
 
-Courier::Ports ports_of(const Services& services) {
-  const auto submit = [&services](Submission submission, Callback<std::string> done,
-                                  Courier::HasLeft has_left) {
-    const auto answered = [&services, done = std::move(done), began = steady_now(),
-                           counts = !submission.is_question](Result<Answer> answer) {
-      if (counts && answer) services.metrics.inbox_answered(steady_now() - began);
-      if (counts && !answer) services.metrics.inbox_failed(answer.error().code);
-      done(std::move(answer).map([](Answer&& given) { return std::move(given.reply); }));
-    };
-    services.node.submit(std::move(submission), answered, std::move(has_left));
+// On the core thread, which may have been long in coming to it.
+void submit(const Services& services, Submission submission, Time sent_at, Callback<std::string> done,
+            Courier::HasLeft has_left) {
+  if (has_left && has_left()) return done(fail(Errc::unavailable, "its caller has left"));
+  const Time began = steady_now();
+  submission.count_wait(began - sent_at);
+  auto answered = [&services, done = std::move(done), began,
+                   counts = !submission.is_question](Result<Answer> answer) {
+    if (counts && answer) services.metrics.inbox_answered(steady_now() - began);
+    if (counts && !answer) services.metrics.inbox_failed(answer.error().code);
+    done(std::move(answer).map([](Answer&& given) { return std::move(given.reply); }));
   };
-  return {submit, steady_now, [&services](Duration delay, std::function<void()> task) {
-            run_after(services.core, delay, std::move(task));
-          }};
+  services.node.submit(std::move(submission), std::move(answered), std::move(has_left));
+}
+
+Courier::Ports ports_of(const Services& services, const Executor& own) {
+  const auto submit_on_core = [&services, own](Submission submission, Callback<std::string> done,
+                                               Courier::HasLeft has_left) {
+    auto at_home = [own, done = std::move(done)](Result<std::string> reply) mutable {
+      run_soon(own, [done = std::move(done), reply = std::move(reply)]() mutable { done(std::move(reply)); });
+    };
+    run_soon(services.core, [&services, submission = std::move(submission), sent_at = steady_now(),
+                             at_home = std::move(at_home), has_left = std::move(has_left)]() mutable {
+      submit(services, std::move(submission), sent_at, std::move(at_home), std::move(has_left));
+    });
+  };
+  return {submit_on_core, steady_now, std::bind_front(run_after, own)};
 }
 
 }  // namespace
@@ -44,7 +57,7 @@ Result<> check_gateway_certificate(const HostConfig& config) {
 FrontDoor::FrontDoor(const Services& services, IoThread& thread)
     : services_(services),
       thread_(thread),
-      courier_(ports_of(services), services.config.name, services.boot, wall_clock_ns()),
+      courier_(ports_of(services, thread.executor()), services.config.name, services.boot, wall_clock_ns()),
       gateway_(thread.executor(), services.core, services.hostnames, courier_,
                std::bind_front(&FrontDoor::reaches, this)),
       poller_(services.core) {}

@@ -39,7 +39,7 @@ class FrontDoor {
 
   const Services& services_;
   IoThread& thread_;
-  gateway::Courier courier_;
+  gateway::Courier courier_;  // On that thread.
   std::optional<Tls> tls_;
   gateway::Gateway gateway_;
   Timer poller_;
