@@ -91,6 +91,7 @@ std::vector<Bytes> Writer::pieces() && {
 }
 
 std::string Writer::flat() && {
+  if (attachments_.empty()) return std::move(out_);
   std::string all;
   for (const Bytes& piece : std::move(*this).pieces()) all += piece.view();
   return all;
