@@ -38,6 +38,8 @@ constexpr Duration kFinishTimeout = 5s;
 constexpr size_t kMaxIdleRings = 1000;
 // An input that comes this long after the last would wait for company in vain.
 constexpr Duration kRareInputs = 20ms;
+// So many share a checkpoint well enough. To wait for more would bound the rate of a busy guest.
+constexpr size_t kEnoughInputs = 16;
 
 // What a host's machines have in common.
 struct Shared {
@@ -96,10 +98,11 @@ class RunnerMachine final : public Machine {
     const Time now = steady_now();
     const bool is_rare = std::exchange(input_at_, now) < now - kRareInputs;
     if (is_rare || !link_->is_idle() || !shared_.wake_ups.are_gathered()) return link_->wake_for_input();
-    if (std::exchange(awaits_wake_up_, true)) return;
+    if (++gathered_inputs_ == kEnoughInputs) return wake_up();
+    if (std::exchange(is_in_wake_ups_, true)) return;
     shared_.wake_ups.add(lifetime_.guard([this] {
-      awaits_wake_up_ = false;
-      link_->wake_for_input();
+      is_in_wake_ups_ = false;
+      if (gathered_inputs_ > 0) wake_up();
     }));
   }
 
@@ -129,7 +132,7 @@ class RunnerMachine final : public Machine {
     return link_ ? cpu_time() + link_->time_asleep() : own_time_at_exit_;
   }
 
-  bool is_idle() const override { return link_ != nullptr && link_->is_idle() && !awaits_wake_up_; }
+  bool is_idle() const override { return link_ != nullptr && link_->is_idle() && gathered_inputs_ == 0; }
 
   Duration read_wait() const override { return images_ ? images_->read_wait() : Duration{}; }
 
@@ -161,6 +164,11 @@ class RunnerMachine final : public Machine {
   }
 
  private:
+  void wake_up() {
+    gathered_inputs_ = 0;
+    link_->wake_for_input();
+  }
+
   Result<> launch() {
     const auto inheritance = std::make_shared<Inheritance>();
     std::array<int, 2> ends{};
@@ -290,7 +298,8 @@ class RunnerMachine final : public Machine {
   std::optional<Duration> own_time_at_exit_ = Duration{};
   bool fresh_input_ = false;  // Since the last epoch.
   Time input_at_ = kLongAgo;
-  bool awaits_wake_up_ = false;
+  size_t gathered_inputs_ = 0;  // For which it has yet to be woken.
+  bool is_in_wake_ups_ = false;
   bool started_ = false;
   bool finishing_ = false;
   bool runner_gone_ = false;
