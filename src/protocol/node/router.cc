@@ -70,8 +70,8 @@ void Router::on(const HostId& from, Submit submit) {
     if (restarts_here(submit.submission.vm)) context_.send(from, Restarting{submit.submission.vm});
     return;
   }
-  const auto answer = [this, from, call = submit.call, name = submit.submission.vm,
-                       at_hand = submit.reply_at_hand](Result<Answer> result) {
+  auto answer = [this, from, call = submit.call, name = submit.submission.vm,
+                 at_hand = submit.reply_at_hand](Result<Answer> result) {
     Submitted submitted{.call = call, .name = name};
     if (result) {
       submitted.is_at_hand = at_hand && *at_hand == hash64(result->reply, call);
@@ -85,7 +85,7 @@ void Router::on(const HostId& from, Submit submit) {
   const std::optional<Duration> on_link = link_times_.time_since(submit.last_question, context_.now());
   if (on_link) submit.submission.count_wait(*on_link);
   add({.submission = std::move(submit.submission),
-       .done = answer,
+       .done = std::move(answer),
        .origin = Origin{from, submit.call},
        .expected = submit.generation,
        .awaits_age = needs_age && !on_link,
@@ -173,7 +173,7 @@ bool Router::restarts_here(const std::string& name) const {
   return primary != nullptr && primary->holds_requests();
 }
 
-void Router::add(Call call) {
+void Router::add(Call&& call) {
   if (const auto valid = check(call.submission); !valid) return call.done(pass_on(valid));
   Waiting& waiting = waiting_[call.submission.vm];
   // One owner's repeats can use up a limit, so an owner with few calls may go a little past it.
@@ -184,10 +184,11 @@ void Router::add(Call call) {
   }
   const uint64_t id = ++last_call_;
   call.began = context_.now();
+  call.waiting = &waiting;
   if (call.asks_age) link_times_.note(id, call.began);
   bytes_ += call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.emplace(*call.origin, id);
-  waiting.calls.insert(id);
+  waiting.calls.insert(waiting.calls.end(), id);
   ++waiting.by_owner[call.submission.owner];
   // A first try that need not wait is made whatever the caller does next.
   auto has_left = std::exchange(call.caller_has_left, {});
@@ -210,11 +211,17 @@ void Router::route(uint64_t id) {
   if (for_earlier_vm) return decline(id, *record);
   if (known && call.tried_on && call.tried_on != record->id) {
     if (call.may_have_run()) return end_with_its_vm(id);
-    call = {std::move(call.submission),      std::move(call.done), call.origin, call.expected, call.began,
-            std::move(call.caller_has_left), call.awaits_age};
+    call = {.submission = std::move(call.submission),
+            .done = std::move(call.done),
+            .origin = call.origin,
+            .expected = call.expected,
+            .began = call.began,
+            .caller_has_left = std::move(call.caller_has_left),
+            .awaits_age = call.awaits_age,
+            .waiting = call.waiting};
   }
   if (Primary* primary = local_primary_(name)) return give(id, call, *primary, record);
-  if (!known) return look_for(name, waiting_[name]);
+  if (!known) return look_for(name, *call.waiting);
   // Its takeover or hand-over is under way.
   if (record->holder == context_.self() || record->generation < call.expected) return;
   if (!call.origin) return send_on(id, call, *record);
@@ -272,8 +279,8 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
     return finish(id, pass_on(named));
   if (waits_for_same_call(id, call, record) || waits_for_same_key(id, call, record) || !begin_try(id, call))
     return;
-  waiting_[record.name].sent_on[{call.submission.client, call.submission.number}] = id;
-  if (keeps_key(call.submission)) waiting_[record.name].sent_with_key[call.submission.idempotency->key] = id;
+  call.waiting->sent_on[{call.submission.client, call.submission.number}] = id;
+  if (keeps_key(call.submission)) call.waiting->sent_with_key[call.submission.idempotency->key] = id;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
@@ -290,7 +297,7 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
 
 // Clients repeat a request whose reply is late. If a narrow link is the cause, a reply to each would jam it.
 bool Router::waits_for_same_call(uint64_t id, const Call& call, const VmRecord& record) {
-  const auto& sent_on = waiting_[record.name].sent_on;
+  const auto& sent_on = call.waiting->sent_on;
   const auto found = sent_on.find({call.submission.client, call.submission.number});
   if (found == sent_on.end() || found->second == id || call.submission.is_question) return false;
   Call& first = calls_.at(found->second);
@@ -307,7 +314,7 @@ bool Router::waits_for_same_call(uint64_t id, const Call& call, const VmRecord& 
 // that reply is at hand.
 bool Router::waits_for_same_key(uint64_t id, const Call& call, const VmRecord& record) {
   if (!keeps_key(call.submission) || call.tries > 0 || !call.submission.reply_at_hand.empty()) return false;
-  const auto& sent = waiting_[record.name].sent_with_key;
+  const auto& sent = call.waiting->sent_with_key;
   const auto found = sent.find(call.submission.idempotency->key);
   if (found == sent.end()) return false;
   Call& first = calls_.at(found->second);
@@ -416,36 +423,39 @@ void Router::on_read(const std::string& name, uint64_t last_call, const Result<V
   for (const uint64_t id : calls_for(name)) id <= last_call ? end_with_its_vm(id) : route(id);
 }
 
-std::optional<Router::Call> Router::remove(uint64_t id) {
+std::unordered_map<uint64_t, Router::Call>::node_type Router::remove(uint64_t id) {
   auto node = calls_.extract(id);
-  if (!node) return std::nullopt;
-  Call& call = node.mapped();
-  Waiting& waiting = waiting_[call.submission.vm];
+  if (!node) return node;
+  const Call& call = node.mapped();
+  Waiting& waiting = *call.waiting;
   waiting.calls.erase(id);
-  if (const auto sent = waiting.sent_on.find({call.submission.client, call.submission.number});
-      sent != waiting.sent_on.end() && sent->second == id)
-    waiting.sent_on.erase(sent);
-  if (const std::optional<Idempotency>& keyed = call.submission.idempotency) {
-    const auto sent = waiting.sent_with_key.find(keyed->key);
-    if (sent != waiting.sent_with_key.end() && sent->second == id) waiting.sent_with_key.erase(sent);
+  const auto forget = [id](auto& sent, const auto& key) {
+    if (const auto found = sent.find(key); found != sent.end() && found->second == id) sent.erase(found);
+  };
+  if (call.origin) {
+    origins_.erase(*call.origin);
+  } else {
+    forget(waiting.sent_on, std::pair(call.submission.client, call.submission.number));
+    if (call.submission.idempotency) forget(waiting.sent_with_key, call.submission.idempotency->key);
   }
-  if (--waiting.by_owner[call.submission.owner] == 0) waiting.by_owner.erase(call.submission.owner);
+  if (const auto own = waiting.by_owner.find(call.submission.owner); --own->second == 0)
+    waiting.by_owner.erase(own);
   bytes_ -= call.submission.body.size() + kCallOverhead;
-  if (call.origin) origins_.erase(*call.origin);
-  return std::move(call);
+  return node;
 }
 
 void Router::finish(uint64_t id, Result<Answer> answer) {
-  const auto call = remove(id);
-  if (!call) return;
+  const auto removed = remove(id);
+  if (!removed) return;
+  const Call& call = removed.mapped();
   // A refusal speaks for one try, and another may have run or may yet.
-  const bool was_repeated = !call->submission.is_question && call->tries > 1;
+  const bool was_repeated = !call.submission.is_question && call.tries > 1;
   if (!answer && was_repeated && answer.error().is(reason::kOnlyTry)) answer.error().reason.clear();
   if (!answer && was_repeated && answer.error().code != Errc::unknown && !is_final(answer.error().code)) {
     answer = fail(Errc::unknown, "{}; another try may have been taken, so send the same number again",
                   answer.error().message);
   }
-  call->done(std::move(answer));
+  call.done(std::move(answer));
 }
 
 }  // namespace keel

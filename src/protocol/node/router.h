@@ -2,6 +2,7 @@
 // harmless, so the router simply sends again whenever the primary may have changed.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 #include <unordered_map>
 
@@ -32,7 +33,12 @@ class Router {
 
  private:
   using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
+  // A host's calls begin at a random number.
+  struct HashOfOrigin {
+    size_t operator()(const Origin& origin) const { return origin.second; }
+  };
 
+  struct Waiting;
   struct Call {
     Submission submission;
     Callback<Answer> done;
@@ -53,21 +59,23 @@ class Router {
     std::set<uint64_t> repeats;  // Calls that wait for this one's reply.
     std::set<uint64_t> behind;   // Repeats of its key, which are sent once it has that.
 
+    Waiting* waiting = nullptr;  // Of its VM.
+
     bool may_have_run() const { return !submission.is_question && tries > (declined ? 1 : 0); }
   };
   struct Waiting {
     std::set<uint64_t> calls;
     std::map<std::string, size_t> by_owner;
-    std::map<std::pair<std::string, uint64_t>, uint64_t>
-        sent_on;                                    // The latest call for each client and number.
-    std::map<std::string, uint64_t> sent_with_key;  // And for each idempotency key.
+    // The latest call for each client and number, and for each idempotency key.
+    boost::unordered_flat_map<std::pair<std::string, uint64_t>, uint64_t> sent_on;
+    boost::unordered_flat_map<std::string, uint64_t> sent_with_key;
     Time asked_at = kLongAgo;
     Time asked_all_at = kLongAgo;
     Time next_read = kLongAgo;
     Time restarting_at = kLongAgo;  // An awaited call's time counts from the end of a restart.
   };
 
-  void add(Call call);
+  void add(Call&& call);
   bool restarts_here(const std::string& name) const;
   void ask_age(uint64_t id);
   static bool is_awaited(Call& call, Time now);
@@ -84,7 +92,7 @@ class Router {
   void look_for(const std::string& name, Waiting& waiting);
   void on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record);
   std::vector<uint64_t> calls_for(const std::string& name) const;
-  std::optional<Call> remove(uint64_t id);
+  std::unordered_map<uint64_t, Call>::node_type remove(uint64_t id);
   void finish(uint64_t id, Result<Answer> answer);
 
   Context& context_;
@@ -92,7 +100,7 @@ class Router {
   uint64_t last_call_;
   std::unordered_map<uint64_t, Call> calls_;
   std::map<std::string, Waiting> waiting_;
-  std::map<Origin, uint64_t> origins_;
+  boost::unordered_flat_map<Origin, uint64_t, HashOfOrigin> origins_;
   LinkTimes link_times_;
   std::map<HostId, uint64_t> last_questions_;  // That each has asked of this host.
   size_t bytes_ = 0;
