@@ -2,6 +2,7 @@
 // nothing.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "protocol/calls/call_book.h"
@@ -22,14 +23,15 @@ class AttemptLog {
 
  private:
   struct Entry {
+    CallId id;
     std::string outlet;
     std::string key;
-    std::vector<TracedAttempt> attempts;
+    boost::container::small_vector<TracedAttempt, 1> attempts;
     uint64_t earlier_attempts = 0;
   };
 
-  std::map<CallId, Entry> entries_;
-  std::deque<CallId> closed_;
+  std::map<CallId, Entry> open_;
+  std::deque<Entry> closed_;
 };
 
 }  // namespace keel

@@ -1,5 +1,7 @@
 #include "protocol/calls/call_text.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -28,7 +30,8 @@ bool read_whole(std::string_view digits, Number& number, int base = 10) {
 
 std::string decoded_path(std::string_view target) {
   std::string path(target.substr(0, target.find('?')));
-  for (int round = 0; round < kMostDecodings; ++round) path = percent_decoded(path);
+  for (int round = 0; round < kMostDecodings && path.find('%') != std::string::npos; ++round)
+    path = percent_decoded(path);
   return path;
 }
 
@@ -166,7 +169,7 @@ uint64_t digest_after_redirect(const std::string& outlet, CallRequest request, s
   return digest_of(outlet, request);
 }
 
-std::string to_string(CallId id) { return fmt::format("{}.{}", id.generation, id.number); }
+std::string to_string(CallId id) { return fmt::format(FMT_COMPILE("{}.{}"), id.generation.value, id.number); }
 
 Result<CallId> parse_call_id(std::string_view text) {
   CallId id;

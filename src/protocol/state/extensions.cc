@@ -18,8 +18,11 @@ void Extensions::set(Name name, std::string value) {
   const auto known = by_name_.find(name);
   if (!value.empty()) {
     if (known != by_name_.end()) return void((*known)->second = std::move(value));
+    // Most keys are ids, which rise.
+    const auto next_kind = std::ranges::upper_bound(firsts_, kind, {}, &First::kind);
+    const const_iterator place = next_kind != firsts_.end() ? next_kind->entry : end();
     const const_iterator entry =
-        *by_name_.insert(all_.emplace(std::move(name), std::move(value)).first).first;
+        *by_name_.insert(all_.emplace_hint(place, std::move(name), std::move(value))).first;
     if (first == firsts_.end() || first->kind != kind) return void(firsts_.insert(first, {kind, entry}));
     if (entry->first < first->entry->first) first->entry = entry;
     return;
