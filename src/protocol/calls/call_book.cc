@@ -36,7 +36,9 @@ auto calls_in(const DeviceState& state) {
 
 template <class Set>
 void set_member(Set& set, const typename Set::key_type& member, bool present) {
-  present ? void(set.insert(member)) : void(set.erase(member));
+  // Calls mostly come and go in the order of their ids.
+  if (present) return void(set.insert(set.end(), member));
+  !set.empty() && *set.begin() == member ? void(set.erase(set.begin())) : void(set.erase(member));
 }
 
 template <class Map>
@@ -207,7 +209,7 @@ void CallBook::put(Call call, std::optional<std::string> request, std::optional<
   // Ids rise.
   is_new ? void(entry.place = index_.calls.try_emplace(index_.calls.end(), id)) : count(entry, false);
   const auto replace = [&](extension::Kind kind, std::optional<std::string>& text, size_t& size) {
-    if (!text) return;
+    if (!text || (text->empty() && size == 0)) return;
     size = text->size();
     set_text(kind, id, std::move(*text));
   };
@@ -230,8 +232,10 @@ void CallBook::erase(CallId id) {
   index_key(entry.place->second, false);
   index_.calls.erase(entry.place);
   index_.entries.erase(id);
-  for (const auto kind : {extension::kCall, extension::kCallRequest, extension::kCallResponse})
-    set_text(kind, id, "");
+  const auto drop = [&](extension::Kind kind) { journal_.record(device::Extension{kind, to_string(id)}); };
+  drop(extension::kCall);
+  if (entry.request_bytes > 0) drop(extension::kCallRequest);
+  if (entry.response_bytes > 0) drop(extension::kCallResponse);
 }
 
 const Call* CallBook::oldest_attended() const {
