@@ -9,7 +9,8 @@ namespace {
 
 // A busy service fills its places for an instant all the time, which is no news for an operator.
 constexpr Duration kNotableWait = 1s;
-// Enough to keep a service busy for an epoch. The rest wait where another owner's can pass them.
+// With as many again as it took in its last epoch, enough to keep a service busy for the next. The rest wait
+// where another owner's can pass them.
 constexpr size_t kMostUnaccepted = 64;
 
 }  // namespace
@@ -61,7 +62,7 @@ void Admission::give_requests() {
   std::function<bool(const Demand&)> fits;
   if (tenure_.serves_http()) {
     fits = [this, now = places()](const Demand& demand) {
-      return inbox_.given_untaken() < kMostUnaccepted && now.admit(demand);
+      return inbox_.given_untaken() < kMostUnaccepted + taken_in_last_epoch_ && now.admit(demand);
     };
   }
   while (auto request = only_calls ? inbox_.give_from_vm(fits) : inbox_.give(fits))
@@ -98,6 +99,7 @@ bool Admission::needs_call_back() {
 
 void Admission::note_taken(const GuestInput& input) {
   if (const auto* request = std::get_if<GuestRequest>(&input)) {
+    ++taken_in_epoch_;
     overtaking_.note_taken(*request, tenure_.context.now());
   } else if (const auto* answer = std::get_if<CallAnswer>(&input);
              answer != nullptr && answer->ticket == kernel_notes::kTicket) {
@@ -106,6 +108,7 @@ void Admission::note_taken(const GuestInput& input) {
 }
 
 void Admission::note_outputs(const Epoch& epoch) {
+  taken_in_last_epoch_ = std::exchange(taken_in_epoch_, 0);
   for (const GuestCall& call : epoch.calls) {
     overtaking_.note_call(call, tenure_.state());
     if (call.ticket == kernel_notes::kTicket) loans_.note_held(call);

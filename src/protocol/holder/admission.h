@@ -43,6 +43,8 @@ class Admission {
   const std::function<bool()> holds_requests_;
   Overtaking overtaking_;
   Loans loans_;
+  size_t taken_in_epoch_ = 0;  // Requests.
+  size_t taken_in_last_epoch_ = 0;
   uint64_t used_at_rest_ = 0;                // As in Places.
   std::optional<Time> callee_silent_since_;  // While requests are held.
 };
