@@ -48,3 +48,42 @@ At 10 KB that is probably because LZ4 had already folded the copies within a che
 - **All the CPU.** Hosts took 20 cores, or about 1 ms for each instruction, where the inbox and swaps take 0.4.
 - **Copies of large messages.** A message must cross three links: one to the primary, and two in the journal. It crosses six times at 10 KB, and eleven at 100 KB,
   where copies lie beyond LZ4's window. The program's own buffers are three of the copies, each sent twice. A patch that says "these bytes are at that place in this checkpoint" would remove them.
+
+## A second pass
+
+### The profile
+gateway.toml on 32 virtual processors, which decided about 21,000 a second, with the first four changes below. That machine counts no cycles, so these are times.
+The floor is that of [the skeleton](what-bounds-the-peak.md), which has the same steps for the inbox and swaps, and neither HTTP nor bookkeeping.
+
+| µs for an instruction | | The floor |
+|---|---|---|
+| The core | 210 | 82 for all of a host's threads |
+| The store, its log and its sweeps | 205 | |
+| Between hosts | 185 | |
+| The gateway; the outlet | 115; 45 | |
+| Runners | 175 | 32 |
+| The bank; the generator | 65; 95 | 20; 18 |
+| **In all** | **1,130** | 152 |
+
+Of the core, calls take 27%, admitting a request 13%, the router's own work 10%, replies and taking requests 8%, waking other threads 7% and LZ4 5%.
+No function has over 8%, and those at the top (`memmove`, `memcmp` and walks of trees) are where cold memory is first touched. A random read took 170 to 570 ns on a like machine.
+The threads of the gateway, the wire and the generator spend 27 to 50% of their time in Linux, mostly in sending and waking.
+
+### What a checkpoint held
+A busy service's checkpoint patched about 170 pages. 115 were of the kernel's heap, with 30 bytes on each: a request's objects filled the holes between lasting ones.
+Each such page is compared, hashed and checked once, and then indexed and merged by three stores. The kernel now keeps small objects in slabs, and fills the lowest first.
+
+### Wrong guesses
+- **That the core's thread was the only bound.** It ran for three quarters of the time while the busiest VMs fell behind. A service could be given only 64 requests from one epoch to the next,
+  and a busy host then waited up to 4 ms to wake it, however many it had. It is now given 64 more than it last took, and is woken once it has 16 inputs.
+- **Huge pages for the heap.** They halve the time of a random read in a bare loop. Here the best second decided 17,300 and 20,800 instructions, against 21,000 and 21,900 without.
+- **Wiping a slab's slots as they are freed.** 13.4 and 16.6 KB crossed the links for an instruction, against 13.8 and 15.0.
+
+### The changes, in turn
+Two rounds of 3 s, with nearly empty VMs and their data in RAM. Other tenants took about one processor. Every run was overloaded, and none lost or repeated anything.
+
+| Each row adds to the one above | The best second | p99, s | KB between hosts |
+|---|---|---|---|
+| Before | 17,500; 20,300 | 3.3; 3.0 | 13.9; 15.6 |
+| The courier on the gateway's thread, cheaper digests, and one copy fewer of each record | 20,700; 21,200 | 2.7; 2.3 | 15.5; 16.2 |
+| Slabs | 21,000; 21,900 | 2.4; 1.5 | 13.8; 15.0 |
