@@ -50,11 +50,15 @@ class Slab : public boost::intrusive::set_base_hook<> {
   alignas(Header) uint64_t taken_ = 0;  // A bit for each slot.
 };
 
-// The lowest is filled first, so that those which a burst has added empty again.
-using Slabs = boost::intrusive::set<Slab>;
+// Of one size of slot.
+struct Slabs {
+  // The lowest is filled first, so that those which a burst has added empty again.
+  boost::intrusive::set<Slab> with_room;
+  Slab* empty = nullptr;  // One of those stays, or each request would make it anew in another place.
+};
 
 // Objects are made before this file's turn to be initialized, and after its end.
-Slabs& with_room(size_t slot_bytes) {
+Slabs& slabs_for(size_t slot_bytes) {
   union Lasting {
     Lasting() : by_size() {}
     ~Lasting() {}  // NOLINT(modernize-use-equals-default): that would delete it.
@@ -67,13 +71,14 @@ Slabs& with_room(size_t slot_bytes) {
 Header* take_slot(size_t size, Heap heap) {
   if (size > kLargestSlot - sizeof(Header)) return nullptr;
   const size_t slot_bytes = (sizeof(Header) + size + kStep - 1) / kStep * kStep;
-  Slabs& slabs = with_room(slot_bytes);
+  auto& [slabs, empty] = slabs_for(slot_bytes);
   if (slabs.empty()) {
     void* const memory = heap(Slab::bytes_for(slot_bytes));
     if (memory == nullptr) return nullptr;
     slabs.insert(*new (memory) Slab(slot_bytes));
   }
   Slab& slab = *slabs.begin();
+  if (&slab == empty) empty = nullptr;
   auto* const header = new (slab.take()) Header{&slab};
   if (slab.is_full()) slabs.erase(slabs.begin());
   return header;
@@ -91,13 +96,14 @@ void give_back(void* object) {
   Header* const header = static_cast<Header*>(object) - 1;
   Slab* const slab = header->slab;
   if (slab == nullptr) return std::free(header);
-  Slabs& slabs = with_room(slab->slot_bytes());
+  auto& [slabs, empty] = slabs_for(slab->slot_bytes());
   if (slab->is_full()) slabs.insert(*slab);
   slab->give_back(header);
-  // The lowest stays, or each request would make it anew in another place.
-  if (!slab->is_empty() || slab == &*slabs.begin()) return;
-  slabs.erase(slabs.iterator_to(*slab));
-  std::free(slab);
+  if (!slab->is_empty()) return;
+  Slab* const surplus = empty == nullptr || *slab < *empty ? std::exchange(empty, slab) : slab;
+  if (surplus == nullptr) return;
+  slabs.erase(slabs.iterator_to(*surplus));
+  std::free(surplus);
 }
 
 }  // namespace keel::kernel::slabs

@@ -49,10 +49,24 @@ TEST(Slabs, ShortLivedObjectsKeepToAFewPagesAmongLastingOnes) {
   for (void* object : lasting) give_back(object);
 }
 
+TEST(Slabs, ABurstLeavesOneSlabInWhateverOrderItEnds) {
+  for (const bool highest_first : {false, true}) {
+    std::vector<void*> burst(10'000);
+    for (void*& object : burst) object = take(700, plain, plain);
+    std::ranges::sort(burst);
+    if (highest_first) std::ranges::reverse(burst);
+    for (void* object : burst) give_back(object);
+
+    std::vector<void*> left;
+    while (void* const object = take(700, full, full)) left.push_back(object);
+    EXPECT_EQ(left.size(), 5U);
+    for (void* object : left) give_back(object);
+  }
+}
+
 TEST(Slabs, WithNoRoomForASlabAnObjectTakesOnlyItsOwn) {
   std::vector<void*> objects;
   while (void* const spare = take(500, full, full)) objects.push_back(spare);
-  EXPECT_LT(objects.size(), 32U) << "empty slabs must go back to the heap";
   ASSERT_NE(objects.emplace_back(take(500, full, plain)), nullptr);
   EXPECT_EQ(take(SIZE_MAX, plain, plain), nullptr);
   for (void* object : objects) give_back(object);
