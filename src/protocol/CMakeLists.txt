@@ -140,6 +140,7 @@ keel_library(keel_protocol
     state/client_table.cc
     state/extensions.cc
     state/journal.cc
+    state/key_clock.cc
     state/page_cache.cc
     state/replies.cc
     state/state.cc

@@ -3,23 +3,14 @@
 #include "base/hash.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/limits.h"
-#include "protocol/state/notes.h"
-#include "protocol/wire/wire_schema.h"
 
 namespace keel {
-
-struct CallKeyClock {
-  Duration reading{};
-};
-KEEL_FIELDS(CallKeyClock, (1, reading));
 
 namespace {
 
 using Seconds = std::chrono::duration<uint32_t>;
 
 constexpr Duration kDay = 24h;
-// A failover sets the clock back by up to this much, which only keeps keys for longer.
-constexpr Duration kUnrecorded = 1min;
 
 constexpr size_t kNameBytes = 12;
 constexpr size_t kRoomForABooksKeys = 4 * MiB;
@@ -50,11 +41,9 @@ std::string name_of(const std::string& outlet, const std::string& key) {
 CallPages::CallPages(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw,
                      std::function<Time()> now)
     : journal_(journal),
-      now_(std::move(now)),
+      clock_(extension::kCallKeyClock, journal, std::move(now)),
       keys_(Table::Name::call_keys, journal, pages, draw),
-      responses_(Table::Name::call_responses, journal, pages, draw),
-      recorded_clock_(read_note<CallKeyClock>(journal.state(), extension::kCallKeyClock).reading),
-      clock_began_(now_() - recorded_clock_) {}
+      responses_(Table::Name::call_responses, journal, pages, draw) {}
 
 Duration CallPages::expiry_from_now(const Call& call) {
   const Duration expiry = clock() + (call.key_lifetime > 0s ? call.key_lifetime : kDay);
@@ -126,9 +115,8 @@ void CallPages::keep_up(const CallBook& book) {
   }
   drop_expired_keys();
   drop_read_responses(book);
-  if ((keys_.empty() && recorded_clock_ >= last_expiry_) || clock() - recorded_clock_ < kUnrecorded) return;
-  recorded_clock_ = clock();
-  journal_.record(as_note(extension::kCallKeyClock, "", CallKeyClock{recorded_clock_}));
+  const bool has_keys = !keys_.empty() || clock_.recorded() < last_expiry_;
+  if (has_keys && clock_.unrecorded() >= KeyClock::kLongestUnrecorded) clock_.record();
 }
 
 void CallPages::drop_expired_keys() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/calls/call_book.h"
+#include "protocol/state/key_clock.h"
 #include "protocol/state/table.h"
 
 namespace keel {
@@ -12,8 +13,7 @@ class CallPages {
   CallPages(Journal& journal, PageCache& pages, const std::function<uint64_t()>& draw,
             std::function<Time()> now);
 
-  // Keys age by this. It counts only while the VM has a primary, so it is never ahead of real time.
-  Duration clock() const { return now_() - clock_began_; }
+  Duration clock() const { return clock_.read(); }
   Duration expiry_from_now(const Call& call);
 
   bool has_room_for_keys() const;  // For those of all the calls that a book can have.
@@ -35,11 +35,9 @@ class CallPages {
   void drop_read_responses(const CallBook& book);
 
   Journal& journal_;
-  std::function<Time()> now_;
+  KeyClock clock_;
   Table keys_;
   Table responses_;
-  Duration recorded_clock_;
-  Time clock_began_;
   Duration last_expiry_{};  // That this holder has given out.
   Duration next_look_{};    // At the oldest key.
   // In one round a day, keys that will last long move to the end, so that they keep no expired one's room.

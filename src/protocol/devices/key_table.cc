@@ -31,7 +31,7 @@ void count_down(auto& counts, uint32_t taker) {
 KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw,
                    std::function<Time()> now)
     : journal_(journal),
-      now_(std::move(now)),
+      clock_(extension::kKeyClock, journal, std::move(now)),
       table_(Table::Name::keys, journal, pages, std::move(draw)),
       takers_(journal) {
   static_assert(kLongestKey + sizeof(Head) + kLongestFingerprint + KeyBinding::kLongestEncoding +
@@ -39,7 +39,6 @@ KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()>
                     kHeldByOpenKey &&
                 kHeldByOpenKey <= Table::kLongestValue);
   static_assert(kAlwaysFree > kHeldByOpenKey);
-  recall_clock();
   takers_.forget_before(table_.begin());
   for (const std::string& ticket : note_keys(journal.state(), extension::kOpenKey)) {
     auto idempotency = read_note<Idempotency>(journal.state(), extension::kOpenKey, ticket);
@@ -129,7 +128,7 @@ bool KeyTable::is_full_for_some() const {
 }
 
 bool KeyTable::may_have_forgotten(const Idempotency& request) const {
-  return forgotten_until_ > std::max(clock() - request.held_for, Duration{});
+  return clock_.forgotten_until() > std::max(clock() - request.held_for, Duration{});
 }
 
 void KeyTable::admit(uint64_t ticket, Idempotency idempotency) {

@@ -1,8 +1,5 @@
 // Idempotency keys: those of the requests that are open, and a table of those that have been answered.
 //
-// Keys age by a clock that counts only while the VM has a primary, and that a successor takes up from its
-// last committed reading. It is never ahead of real time, so no jump of a host's date can end a key early.
-//
 // A request is judged as of when the first host got it, since hosts may hold it while its key expires. So
 // keys stay for a while after that, and a request that is older still is refused.
 //
@@ -16,6 +13,7 @@
 
 #include "protocol/devices/key_takers.h"
 #include "protocol/limits.h"
+#include "protocol/state/key_clock.h"
 #include "protocol/state/table.h"
 #include "protocol/wire/submission.h"
 
@@ -76,14 +74,13 @@ class KeyTable {
 
   static constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 4 * kPageSize;
 
-  Duration clock() const { return now_() - clock_began_; }
+  Duration clock() const { return clock_.read(); }
   size_t capacity() const { return key_room_ + Table::kBytesForOpenKeys; }
   static size_t left_for_others(KeyTakers::Taken taken);
   size_t least_free(
       KeyTakers::Taken taken) const;  // With less, the room is full for one that has taken this.
 
   // key_table_upkeep.cc
-  void recall_clock();
   bool has_spare_room(size_t bytes) const;
   Duration cutoff() const;  // Keys that expired before this may be dropped.
   void drop(const Table::Entry& entry);
@@ -91,13 +88,10 @@ class KeyTable {
   void move_live_keys();
 
   Journal& journal_;
-  std::function<Time()> now_;
+  KeyClock clock_;
   Table table_;
   size_t key_room_ = 0;
   KeyTakers takers_;
-  Duration recorded_clock_{};
-  Time clock_began_;
-  Duration forgotten_until_{};  // Every key that has been dropped had expired by then.
   bool must_record_clock_ = false;
   std::map<uint64_t, Idempotency> open_;  // By ticket.
   boost::unordered_flat_map<std::string, uint64_t> tickets_;

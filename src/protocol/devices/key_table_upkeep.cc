@@ -1,18 +1,10 @@
-// The keys' clock, and getting back the room of those that have expired.
+// Getting back the room of keys that have expired.
 #include "protocol/devices/key_table.h"
-#include "protocol/state/notes.h"
 
 namespace keel {
 namespace {
 
-struct ClockNote {
-  Duration reading{};
-  Duration forgotten_until{};
-};
-
-// A failover sets the clock back by up to this much, which only keeps keys for longer.
-constexpr Duration kUnrecordedWhenBusy = 1s;
-constexpr Duration kUnrecordedWhenIdle = 1min;
+constexpr Duration kUnrecordedWhenBusy = 1s;  // Of the clock.
 
 // How long an expired key stays. No answer's truth rests on these: they only spare held requests a refusal.
 constexpr Duration kLinger = 150s;
@@ -26,15 +18,6 @@ constexpr size_t kMovedPerCheckpoint = 512 * KiB;
 Duration next_second(Duration time) { return std::chrono::ceil<std::chrono::seconds>(time); }
 
 }  // namespace
-
-KEEL_FIELDS(ClockNote, (1, reading), (2, forgotten_until));
-
-void KeyTable::recall_clock() {
-  const auto note = read_note<ClockNote>(journal_.state(), extension::kKeyClock);
-  recorded_clock_ = note.reading;
-  clock_began_ = now_() - note.reading;
-  forgotten_until_ = note.forgotten_until;
-}
 
 bool KeyTable::has_spare_room(size_t bytes) const {
   // A caller's count can still include keys that have just been dropped.
@@ -50,8 +33,8 @@ void KeyTable::drop(const Table::Entry& entry) {
   table_.drop_through(entry);
   takers_.forget_before(table_.begin());
   const Duration expiry = start_of<Head>(entry.value()).expiry;
-  if (expiry <= forgotten_until_) return;
-  forgotten_until_ = next_second(expiry);
+  if (expiry <= clock_.forgotten_until()) return;
+  clock_.note_forgotten(next_second(expiry));
   must_record_clock_ = true;
 }
 
@@ -122,17 +105,15 @@ void KeyTable::keep_up() {
   } else if (!has_spare_room(kLittleRoom + (table_.end() - table_.begin()) / 8) && first_expiry_ > clock()) {
     survey();
   }
-  if (table_.empty() || clock() - recorded_clock_ > kUnrecordedWhenIdle) journal_.touch();
+  if (table_.empty() || clock_.unrecorded() > KeyClock::kLongestUnrecorded) journal_.touch();
 }
 
 void KeyTable::record() {
   table_.record();
   takers_.record();
   moved_bytes_ = 0;
-  const bool is_due = !table_.empty() && clock() - recorded_clock_ > kUnrecordedWhenBusy;
-  if (!std::exchange(must_record_clock_, false) && !is_due) return;
-  recorded_clock_ = clock();
-  journal_.record(as_note(extension::kKeyClock, "", ClockNote{recorded_clock_, forgotten_until_}));
+  const bool is_due = !table_.empty() && clock_.unrecorded() > kUnrecordedWhenBusy;
+  if (std::exchange(must_record_clock_, false) || is_due) clock_.record();
 }
 
 }  // namespace keel
