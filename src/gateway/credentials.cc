@@ -6,47 +6,12 @@
 #include <boost/endian/conversion.hpp>
 
 #include "client/sha256.h"
+#include "protocol/wire/credential_names.h"
 
 namespace keel::gateway {
 namespace {
 
 constexpr char kPerTry = '!';  // Before a declared name, for a header that differs in each try.
-
-// Many servers take an underscore for a dash.
-std::string plain_name(std::string name) {
-  for (char& c : name) c = c == '_' ? '-' : c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
-  return name;
-}
-
-bool has_any(const std::string& name, std::initializer_list<std::string_view> wanted) {
-  const std::string words = '-' + name + '-';
-  return std::ranges::any_of(wanted,
-                             [&](std::string_view word) { return words.find(word) != std::string::npos; });
-}
-
-// Services name these headers as they like, but nearly always from the same few words.
-bool is_usual_credential(const std::string& name) {
-  const bool may_change_between_tries =
-      has_any(name, {"idempoten", "signature", "-sign-", "-hmac-", "nonce", "-time", "-date-", "-request-id-",
-                     "trace", "correlation", "retry", "attempt", "-user-agent-", "csrf", "xsrf", "captcha",
-                     "-sec-", "-ssl-session-", "-tls-session-"});
-  return !may_change_between_tries &&
-         has_any(
-             name,
-             {"auth",     "cookie",       "key-",   "token",      "secret",    "password", "credential",
-              "-jwt-",    "session",      "-user",  "account",    "tenant",    "merchant", "customer",
-              "consumer", "-org-",        "organi", "client-id-", "clientid-", "-app-id-", "application-id-",
-              "email",    "-client-cert", "-dn-"});
-}
-
-// No other caller can know its value, unlike that of a tenant's name or a balancer's cookie.
-bool is_secret(const std::string& name) {
-  return name == "authorization" || has_any(name, {"api-key-", "apikey-", "subscription-key-"});
-}
-
-bool is_set_by_proxy(const std::string& name) {
-  return has_any(name, {"assertion", "proxy", "forwarded", "gateway", "internal", "oidc", "-auth-request-"});
-}
 
 using Claims = std::map<std::string, std::string>;
 
@@ -79,31 +44,6 @@ Claims without_vendors_ids(Claims claims) {
   return claims;
 }
 
-// These say which server a balancer has chosen. Whole names are listed wherever they can be, since the same
-// products name users in cookies such as AWSELBAuthSessionCookie.
-bool is_balancers_cookie(const std::string& name) {
-  static const std::set<std::string_view> kNames{"awsalb",
-                                                 "awsalbcors",
-                                                 "awsalbtg",
-                                                 "awsalbtgcors",
-                                                 "awselb",
-                                                 "awselbcors",
-                                                 "gclb",
-                                                 "gcilb",
-                                                 "arraffinity",
-                                                 "arraffinitysamesite",
-                                                 "applicationgatewayaffinity",
-                                                 "applicationgatewayaffinitycors",
-                                                 "aslbsa",
-                                                 "aslbsacors",
-                                                 "__cflb",
-                                                 "__cf_bm",
-                                                 "_cfuvid",
-                                                 "serverid",
-                                                 "ingresscookie"};
-  return kNames.contains(name) || name.starts_with("awsalbapp-") || name.starts_with("bigipserver");
-}
-
 std::string without_balancers_cookies(const HttpRequest& request) {
   std::vector<std::string> kept;
   for (const std::string_view value : values_of(request, "Cookie")) {
@@ -112,7 +52,8 @@ std::string without_balancers_cookies(const HttpRequest& request) {
       boost::trim(cookie, std::locale::classic());
       const std::string name =
           boost::to_lower_copy(cookie.substr(0, cookie.find('=')), std::locale::classic());
-      if (!cookie.empty() && !is_balancers_cookie(name)) kept.push_back(std::move(cookie));
+      if (!cookie.empty() && !credential_names::is_surely_a_balancers(name))
+        kept.push_back(std::move(cookie));
     }
   }
   return boost::join(kept, ";");
@@ -128,21 +69,22 @@ Caller caller_of(const HttpRequest& request, const Terms& terms, const std::stri
   std::set<std::string> declared;
   std::map<std::string, std::string> lines;  // By name.
   for (const std::string& given : terms.credential_headers) {
-    const std::string& name = *declared.insert(plain_name(given)).first;
+    const std::string& name = *declared.insert(credential_names::plain(given)).first;
     if (!name.starts_with(kPerTry)) lines[name];
   }
   const auto is_credential = [&](const std::string& name) {
     return name.empty() || declared.contains(name) ||
-           (is_usual_credential(name) && !declared.contains(kPerTry + name));
+           (credential_names::is_credential(name) && !declared.contains(kPerTry + name));
   };
   bool has_secret = false;
   for (const auto& [given, value] : request.fields) {
-    const std::string name = plain_name(given);
+    const std::string name = credential_names::plain(given);
     if (name == "host" || name == "idempotency-key" || name == "content-length") continue;
     // Those that find no room count as one credential together.
     const bool has_room = lines.contains(name) || lines.size() + 1 < KeyBinding::kMostHeaders;
     lines[has_room ? name : ""] += fmt::format("{}:{}\n", name, value);
-    has_secret |= is_secret(name) && !value.empty() && is_credential(name) && !is_set_by_proxy(name);
+    has_secret |= credential_names::is_secret(name) && !value.empty() && is_credential(name) &&
+                  !credential_names::is_set_by_proxy(name);
   }
   Caller caller;
   for (const auto& [name, text] : lines) {
@@ -150,7 +92,8 @@ Caller caller_of(const HttpRequest& request, const Terms& terms, const std::stri
     // shows.
     const bool may_be_signed_anew =
         !declared.contains(name) &&
-        (declared.contains(kPerTry + name) || (has_secret && is_set_by_proxy(name) && is_credential(name)));
+        (declared.contains(kPerTry + name) ||
+         (has_secret && credential_names::is_set_by_proxy(name) && is_credential(name)));
     const std::optional<Claims> claims = may_be_signed_anew && std::ranges::count(text, '\n') == 1
                                              ? claims_in(text.substr(name.size()))
                                              : std::nullopt;

@@ -149,6 +149,7 @@ keel_library(keel_protocol
     usage/reply_tally.cc
     usage/ties.cc
     wire/checkpoint.cc
+    wire/credential_names.cc
     wire/key_binding.cc
     wire/status.cc
     wire/submission.cc

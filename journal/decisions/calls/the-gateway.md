@@ -113,3 +113,12 @@ A copy, a VM that was recovered by force, and one that took its hostname with `-
 
 Only the last lets a gateway say that nothing has run. It waits for a commit or the lease, since a primary that has been replaced does not know its successor's keys.
 A VM whose record may have a gap refuses without that reason.
+
+## One rule, one place
+A review found three classes that hold back repeats, two tables of keys and two lists of credentials.
+
+| What | Now | Why no further |
+|---|---|---|
+| Credentials | `wire/credential_names` has the words for the gateway and for calls. A call's 401 now also counts as about its own credentials where the header's name says secret, password, credential or JWT | It keeps two tests for balancers' cookies. Stored prints of calls rest on the looser one, and that would let the gateway show one caller's reply to another: it takes NetScaler's `NSC_AAAC`, a login, for a balancer's |
+| Keys | Both lie in a `Table`, and age by a `KeyClock` | Their records differ, and are stored: a request's holds its reply, and a call's has 32 bytes. So do their ways to make room |
+| Repeats | Unchanged | `Lobby` is on the primary, and judges. `Router` is on the host that was asked, and spares the link between them, so neither can do the other's work. `Courier` could leave its part to `Router`, but its repeats would then each take a number and a place at the VM, and `gateway_test` and `KeyedRequest.ItsRepeatsBringOneReplyOverASlowLink` each pin one of the two |

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/hash.h"
+#include "protocol/wire/credential_names.h"
 
 namespace keel {
 namespace {
@@ -30,24 +31,9 @@ constexpr auto kVaryingWords = std::to_array<std::string_view>(
 constexpr auto kVaryingParameters = std::to_array<std::string_view>(
     {"signature", "nonce", "cnonce", "nc", "response", "timestamp", "ts", "mac", "created", "expires",
      "oauth_signature", "oauth_nonce", "oauth_timestamp"});
-// How the names of load balancers' cookies begin. Any other may name a session, and so an account.
-constexpr auto kBalancersCookies = std::to_array<std::string_view>(
-    {"awsalb", "awselb", "gclb", "gcilb", "arraffinity", "applicationgatewayaffinity", "bigipserver", "__cf",
-     "_cfuvid", "serverid", "ingresscookie", "incap_ses", "nsc_"});
-
-// Parts of a name.
-constexpr auto kCredentialWords =
-    std::to_array<std::string_view>({"auth", "token", "cookie", "session", "api-key", "apikey"});
 
 constexpr uint32_t kLeftOutMask = (1U << CallPrint::kLeftOutBits) - 1;
 constexpr size_t kMostFieldsTried = 10;  // Each doubles the chance that sums agree by accident.
-
-// AWS's balancers also log users in, with cookies such as AWSELBAuthSessionCookie.
-bool is_balancers(const std::string& cookie) {
-  return cookie.find("auth") == std::string::npos &&
-         std::ranges::any_of(kBalancersCookies,
-                             [&](std::string_view start) { return cookie.starts_with(start); });
-}
 
 // Without the parts that are new with each try.
 std::string lasting_value(const CallField& field) {
@@ -58,7 +44,8 @@ std::string lasting_value(const CallField& field) {
   std::string lasting;
   for (const std::string& part : parts) {
     const std::string name = boost::to_lower_copy(part.substr(0, part.find('=')));
-    const bool varies = is_cookie ? is_balancers(name) : std::ranges::count(kVaryingParameters, name) > 0;
+    const bool varies = is_cookie ? credential_names::seems_a_balancers(name)
+                                  : std::ranges::count(kVaryingParameters, name) > 0;
     // After the key's id, a credential of AWS's form has the date.
     if (!varies && !part.empty())
       lasting += (name == "credential" ? part.substr(0, part.find('/')) : part) + ' ';
@@ -162,10 +149,9 @@ bool renews(const CallRequest& stored, const CallRequest& retry, const CallTerms
 bool has_own_credentials(const CallRequest& request, const CallTerms& terms) {
   if (is_among(terms.own_headers, {"Authorization"})) return false;
   return std::ranges::any_of(request.fields, [&](const CallField& field) {
-    const std::string name = boost::to_lower_copy(field.name);
-    const auto is_in_it = [&](std::string_view word) { return name.find(word) != std::string::npos; };
     return !is_among(terms.own_headers, field) &&
-           (is_among(terms.varying_headers, field) || std::ranges::any_of(kCredentialWords, is_in_it));
+           (is_among(terms.varying_headers, field) ||
+            credential_names::is_proof(credential_names::plain(field.name)));
   });
 }
 

@@ -1,8 +1,8 @@
 // The clock by which idempotency keys age, both those of requests and those of calls.
 //
 // It counts only while the VM has a primary, and a successor takes it up from its last committed reading. So
-// it is never ahead of real time, and no jump of a host's date can end a key early. A failover sets it back by
-// what was unrecorded, which only keeps keys for longer.
+// it is never ahead of real time, and no jump of a host's date can end a key early. A failover sets it back
+// by what was unrecorded, which only keeps keys for longer.
 #pragma once
 
 #include <functional>
