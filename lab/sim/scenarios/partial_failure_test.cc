@@ -18,8 +18,12 @@ class PartialFailure : public ScenarioWith<uint64_t> {
                       .habits = {.places = 256},
                       .store = {.scrub_bytes_per_s = 0}}) {}
 
-  void SetUp() override {
+  void SetUp() final {
     Scenario::SetUp();
+    launch_others();
+  }
+
+  virtual void launch_others() {
     for (const auto& [one, other] : {std::pair{&B, &D}, {&C, &E}, {&D, &E}, {&B, &C}})
       launch(vms.emplace_back(fmt::format("vm{}", vms.size())), {A.name, one->name, other->name}, {256, 32});
     wait(6s + world.sim.random.between(0ms, 1s));
@@ -208,8 +212,7 @@ class PartialFailureBesideSpares : public PartialFailure {
  protected:
   PartialFailureBesideSpares() : PartialFailure(/*controller=*/true) {}
 
-  void SetUp() override {
-    Scenario::SetUp();
+  void launch_others() override {
     launch(vms.emplace_back("of-b"), {B.name, C.name, A.name}, {256, 32});
     launch(vms.emplace_back("of-c"), {C.name, A.name, B.name}, {256, 32});
     wait(12s + world.sim.random.between(0ms, 1s));
