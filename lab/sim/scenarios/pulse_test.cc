@@ -103,6 +103,31 @@ TEST_F(Pulse, ATakeoverWaitsForTheLastBeatThatWasAnswered) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
+TEST_F(Pulse, ButNotOnceThatHolderHasBeenFencedAndSaysSo) {
+  claim_while_c_renews(touching(A) & touching(B));
+  leave_a_only_beats();
+  let_the_claim_land();
+  ASSERT_EQ(await(EventKind::settled), &B);
+  world.network.heal();
+  drop(from(A) & a<Promise>());  // That would say as much, and is what a bad link holds up.
+  ASSERT_EQ(await(EventKind::deposed), &A);
+  EXPECT_TRUE(within(5 * timing::kBeat, [this] { return running_on() == &B; }));
+}
+
+// B gives way before it has resumed, so its word says nothing of A's guest.
+TEST_F(Pulse, TheWordOfAHolderThatNeverRanEndsNoEarlierLease) {
+  claim_while_c_renews(touching(A) & touching(B));
+  leave_a_only_beats();
+  let_the_claim_land();
+  ASSERT_EQ(await(EventKind::settled), &B);
+  ASSERT_EQ(await(EventKind::claim_lost), &C);
+  C.receive(B.name, Handover{vm().record(), vm().record().generation});
+  ASSERT_EQ(await(EventKind::deposed), &B);
+  wait(3 * timing::kBeat);
+  EXPECT_EQ(running_on(), &A);
+  EXPECT_TRUE(answered(settle({&C}), kPromised));
+}
+
 TEST_F(Pulse, ARestartedReplicaAssumesTheLongestLease) {
   claim_while_c_renews(touching(A) & touching(B));
   pause(A, 300ms);

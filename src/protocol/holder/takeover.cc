@@ -19,7 +19,15 @@ Takeover::Takeover(Context& context, Replica& local, Group& group, Membership& m
       began_(context.now()),
       members_(group.record().members),
       last_holder_(local.meta().promised_to),
+      last_holder_ran_(local.meta().promised.value + 1 == group.generation().value &&
+                       local.log().last().generation == local.meta().promised),
       progress_at_(began_) {}
+
+// A holder resumes only when no earlier guest can run, so then its own is the only one to wait for.
+void Takeover::on_release(const HostId& from, Generation released) {
+  if (last_holder_ran_ && from == last_holder_ && released.value + 1 == group_.generation().value)
+    leases_end_ = std::min(leases_end_, context_.now());
+}
 
 Takeover::HeadStart::HeadStart(Context& context, Replica& local, const HostId& to, const Route& stand_in)
     : route(stand_in),

@@ -18,6 +18,8 @@ class Takeover {
   // Does what has become possible. Gives the VM's devices once the guest may run.
   Result<std::optional<Journal>> advance();
   void tick();
+  // That host has stopped the guest of that generation for good, which may end the wait for its lease.
+  void on_release(const HostId& from, Generation released);
   // The copy that an answer is for, if it is the one that a stand-in gets before any log is adopted.
   Copier* copier_for(const Route& route);
   std::string describe() const;
@@ -72,6 +74,7 @@ class Takeover {
   Time began_;
   std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.
   HostId last_holder_;
+  bool last_holder_ran_;  // It had the generation just before this one, and this log shows that it resumed.
   Time leases_end_ = Time::max();
   Time progress_at_;
   std::optional<Time> feeds_at_;  // At the latest, the log that it has chosen.

@@ -163,7 +163,7 @@ void Vm::on(const HostId& from, const AskAnswer& answer) {
 void Vm::on(const HostId& from, const Fence& fence) {
   const Generation generation = fence.record.generation;
   // The guest stops for good before its own replica follows another holder.
-  if (holder_ && generation > holder_->group().generation()) depose(fmt::format("fenced by {}", from));
+  if (holder_ && generation > holder_->group().generation()) give_way(fmt::format("fenced by {}", from));
   if (generation > replica_.meta().promised) {
     source_.reset();
     offer_.reset();
@@ -182,7 +182,7 @@ void Vm::on(const HostId& from, const Promise& promise) {
 
 void Vm::on(const HostId& from, const Refusal& refusal) {
   if (!holder_ || refusal.promised <= holder_->group().generation()) return;
-  depose(fmt::format("{} has promised generation {}", from, refusal.promised));
+  give_way(fmt::format("{} has promised generation {}", from, refusal.promised));
   watchdog_.hold_off(context_.now() + timing::kLease / 2);
   refresh_record();
 }

@@ -128,6 +128,7 @@ class Vm {
   void on_ended(std::optional<Handover> offer);
   void grow_patient();
   void depose(const std::string& why);
+  void give_way(const std::string& why);  // To a later generation.
 
   Context& context_;
   Surveys& surveys_;

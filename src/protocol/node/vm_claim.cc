@@ -359,6 +359,16 @@ void Vm::depose(const std::string& why) {
   stop_holding();
 }
 
+// The successor may be waiting out a long lease. Beats tell it, since this host's connections may be bad.
+void Vm::give_way(const std::string& why) {
+  const std::vector<Member> members = holder_->group().record().members;
+  depose(why);
+  for (const Member& member : members) {
+    if (member.host != context_.self())
+      context_.ports.pulse.invite(member.host, {replica_.meta().vm, released_}, context_.now());
+  }
+}
+
 void Vm::on_ended(std::optional<Handover> offer) {
   if (offer) {
     offer->lives = holder_->group().lives();
@@ -420,6 +430,10 @@ void Vm::note_release(const HostId& from, Generation generation) {
 // It comes again with each beat, so a claim that a late change of the record has foiled is repeated.
 void Vm::on(const HostId& from, const Invitation& invitation) {
   note_release(from, invitation.released);
+  if (Takeover* takeover = holder_ ? holder_->takeover() : nullptr) {
+    takeover->on_release(from, invitation.released);
+    return holder_->advance();
+  }
   const VmRecord* known = record();
   if (known == nullptr || holder_ || swapping_ || known->generation != given_up_) return;
   if (known->has_member(context_.self(), replica_.id())) claim(*known, given_up_, Reason::handover);
