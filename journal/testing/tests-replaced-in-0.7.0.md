@@ -133,6 +133,14 @@ Someone who wrote none of these changes read each. Unless a row says otherwise, 
 | The tests of damaged stores | They look for an address in all eight data files |
 | The independent check's faults that lose one host and reboot another | They wait until no stand-in is left. One had taken a seat just before the kill, so the VM rightly ran on |
 | Three tests of rollouts that fail a health path | They skip the rehearsal, which would now refuse the release first. A new case covers that |
-| **Weaker:** the bench's `needless_failovers` | Any `slow_net` on the primary alone now excuses a failover, however mild |
+| The bench's `needless_failovers` | For a while any `slow_net` on the primary excused a failover. Now only one that makes a host sick does: a sixth of its packets lost, 6 Mbit/s at most, or 32 ms each way |
 | **Weaker:** the store's crash variants `slow_and_hurried` and `several_lanes` | They run on format 5, and no longer on 4. Other variants still cover 4 |
 | **Ended:** `AFullRingOnlyDelaysPackets` | The kernel no longer sees a full ring, since the runner holds the guest |
+
+## Not yet read by someone else
+
+| Test | Change |
+|---|---|
+| `test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed` | It waits for the third member's mark, where it slept for 1 s. It had raced with [the frame that the mark causes](../decisions/failover/partial-failures.md) |
+| The simulator's timed probes | One has no key once its VM's room for keys may be used up. Seed 71000979 with sites took the right refusal for a silence |
+| The bench's `needless_failovers` | As in the table above |

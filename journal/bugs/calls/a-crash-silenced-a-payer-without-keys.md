@@ -18,7 +18,7 @@ Meanwhile the requests give up their places, as those at a dead outlet do. After
 | Keep 5 s after a hand-over | A crash just after a move would break the 3 s |
 
 **Cost.** A sender that lives, but is frozen or cut off for 1 to 5 s, now leaves its calls without keys in doubt, also just after a move. Its report then only informs the operator.
-One whose daemon restarts at once after a hand-over is still awaited for 5 s.
+One whose daemon restarts after a hand-over was still awaited for 5 s, until the heir learnt to compare its life with the one that it began with.
 For under a second a service can have up to twice its places, if it has the memory.
 
 **Tests.** `CallOutcomes.TheDoubtComesWithinASecondOfTheSendersDeath`, `ASenderWhoseDaemonHasRestartedIsNotAwaitedForLong` and `HeldPlaces.AreGivenUpWhileTheirCallsWaitForADeadSender`.

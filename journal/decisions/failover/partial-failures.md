@@ -57,18 +57,30 @@ The outage of 7 s that had been seen once was not reproduced, and its cause is s
 Seed 53429376 showed that the excuse for a busy disk had no end. A disk that answers every 2 s shows no new speed, so it passed for busy, and its VM was silent for over 3 s.
 The excuse now ends when a write has waited 1 s.
 
-Seed 53402965 failed in one build along the way: a connection did not go on within 3 s of the faults' end. The cause was not found, and later changes have shifted its draws. 3,000 further seeds with packets did not show it again.
+Seed 53402965 left a connection silent for 3 s at 3e7b81ea. Its trace shows the simulated operator's stop landing 11 ms after the trial had begun to time, with no start to follow.
+So the VM was rightly stopped. 5e9888d5 had already mended the trial.
 
 ## Resting with a backup down was taken out
-An idle VM that lacked a backup was left alone between heartbeats. With that, a power cut that damaged the other backup's last frames paused the VM in about half the runs of its test, and without it in none of ten. How the two are linked was not found.
+An idle VM that lacked a backup was left alone between heartbeats. With that, a power cut that damaged the other backup's last frames paused the VM in about half the runs of its test.
 
-## Details that the manual leaves out
+The link is the mark. When the third member is marked out, the backup writes its record and so one frame. That came 0.94 s into the test's sleep of 1 s, and with resting after 1.06 to 1.15 s, in three runs each.
+So the test damaged two frames, and only the newest has an echo outside the log. Made to damage two, it pauses the VM without resting as well. That is the known price of a log whose end is lost.
+Resting only delayed the mark, which takes three ticks in turn. A VM now rests only while it is protected, when no such duty can be due, and the test waits for the mark.
 
-Each host keeps a *chart* of every host that shares a VM with it (chart.cc). Since the thread that beats has no other work,
-a busy host still beats on time. A host is *sick* once over a sixth of its beats have been missing or late for 0.3 s. It is not blamed in two cases:
+## Three causes that traces showed
+Each beat was logged during `partial-failures.toml` and its two faults of links alone. The machine was shared, with load averages of 60 to 200, so the real figures only guide.
+The guess had been that the excuse for load cost the time. It costs about 0.3 s, and was left as it is.
 
-- Fewer than half of the other hosts look well from here. Then the trouble is this host's, or everyone's.
-- Its beats show an innocent cause: its link carries over 768 KiB/s, they waited under 80 ms for a processor, or only UDP is blocked.
+| Cause | Change | Its gain by itself |
+|---|---|---|
+| As a host fell sick, its backups asked spares for its seats. A spare's first beat showed a long gap, so most hosts looked unwell, and nobody was blamed for 0.5 s. Meanwhile the sick host got leases of 1.5 s. The scenarios had no spares | A first beat is neither missed nor late, and a host whose beats may end at any time is not counted | Simulated with spares: 2 Mbit/s from 1,913-2,148 ms to 628-771, and 40% loss from 953-1,307 ms to 596-810 |
+| A core whose ticks came 200 ms late excused the holder at each of them, and so suspected nobody. This may well be the outage of 7 s above | A stall excuses no holder that the pulse had already missed | Simulated: from over 3 s to under. With 36 VMs on two cores, where they need five, the slowest detection went from 5.8 s to 0.68 s, in one run of three crashes each |
+| The successor waited out a long lease for 0.4 to 0.8 s after the old holder had been fenced, whose promise was stuck in its lossy connection | That holder says so in its beats. The successor believes it only if its own log shows that the holder had resumed, and no generation lies between | Simulated: from the rest of the lease to under 0.1 s |
 
-From the first bad beat, a host gets only short leases for 0.8 s. If both backups of a VM then find it sick, they fail the VM over, provided that they reach
-the lease store and the outlets, and each other within 24 ms. The old guest runs until its lease is withdrawn, so a claim that fails costs nothing.
+With all three, the worst silences of three runs of the workload were 2.03, 1.23 and 0.93 s, so **the goal is still missed.** The first run was short of processor time, and had four faults over 1 s.
+In the other two the narrow link cost 1.23 and 0.19 s, the lossy one 1.04 and 0.93 s, and every other fault at most 0.91 s. No failover was needless.
+
+Not built: counting a late beat's lateness towards the 0.3 s, since the beats after any jam would then pass for sickness. Nor a bar for load that follows the link's recent rate, which only the fleet could test.
+
+On two cores, a new instruction still took up to 3.5 s, of which up to 2.3 s came after the VM had resumed.
+`mixed-day.toml` on 11 cores had outages of 2.07, 0.96 and 1.40 s, and backlogs of 2.7, 1.5 and 3.1 s, before the last two changes. In the first, the slow VM was the one of 2 GiB, which had resumed after 0.66 s.
