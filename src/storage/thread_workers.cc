@@ -18,10 +18,11 @@
 namespace keel::storage {
 namespace {
 
-// For the frames in flight, a mark, a sweep's lanes, the growing files and their check.
-constexpr size_t kLogThreads = 14;
+// For the frames in flight, a mark, a sweep's lanes, zeros and the check of the files.
+constexpr size_t kLogThreads = 11;
 constexpr size_t kImageThreads = 4;
 constexpr size_t kSweepThreads = 4;
+constexpr size_t kGrowthThreads = 8;
 constexpr size_t kOpeningThreads = 8;
 
 class Pool {
@@ -91,7 +92,8 @@ class ThreadWorkers final : public Workers {
         pools_{{{core, "keel-log", kLogThreads, true},
                 {core, "keel-images", kImageThreads},
                 {core, "keel-sweep-end", 1},
-                {core, "keel-sweep", kSweepThreads}}} {}
+                {core, "keel-sweep", kSweepThreads},
+                {core, "keel-growth", kGrowthThreads}}} {}
 
   void run(Crew crew, Task task, Task then) override {
     pools_[static_cast<size_t>(crew)].run(std::move(task), lifetime_.guard(std::move(then)));

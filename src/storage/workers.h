@@ -15,8 +15,9 @@ enum class Crew : uint8_t {
   images,      // Reading pages, and the files of keys.
   background,  // Roots.
   sweeps,
+  growth,  // Taking new segments from the disk.
 };
-inline constexpr size_t kCrews = 4;
+inline constexpr size_t kCrews = 5;
 
 // Called on the core thread. Once it is destroyed no task is running, and no task or callback follows.
 class Workers {

@@ -38,6 +38,7 @@ void Pool::take(uint64_t number) {
   KEEL_ASSERT(open_.free.erase(number) == 1);
   unwritten_.erase(number);
   open_.used[number];
+  ++taken_;
   disk_free_ = disk_.files().free_bytes();
   adjust();
 }
@@ -180,7 +181,7 @@ void Pool::grow(uint64_t count) {
   };
   for (const uint64_t number : holes(count)) {
     disk_.run(
-        Crew::log, [this, number] { return reserve(number); },
+        Crew::growth, [this, number] { return reserve(number); },
         [this, number, go_on](bool reserved) {
           refused_ = !reserved;
           disk_free_ = disk_.files().free_bytes();

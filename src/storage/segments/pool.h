@@ -83,7 +83,10 @@ class Pool {
   // Each counts segments.
   uint64_t free() const { return open_.free.size(); }
   uint64_t held() const { return open_.used.size() + retired_ + free() + (filling_ ? 1 : 0); }
-  uint64_t room() const;  // Free, or still to be had from the disk.
+  uint64_t room() const;                     // Free, or still to be had from the disk.
+  uint64_t taken() const { return taken_; }  // Since the start.
+  // If so, `on_room` is sure to be called.
+  bool is_growing() const { return growing_ > 0; }
 
   // One must be free. The first sync of a block also has to write the file's metadata, and takes half as long
   // again. So the log should have a segment that has been written before, and a sweep one that has not.
@@ -165,6 +168,7 @@ class Pool {
   uint64_t wanted_free_ = 0;
   uint64_t most_held_ = UINT64_MAX;
   uint64_t disk_free_ = disk_.files().free_bytes();
+  uint64_t taken_ = 0;
   uint64_t growing_ = 0;  // By so many segments.
   bool adjusting_ = false;
   bool refused_ = false;

@@ -8,6 +8,35 @@ namespace {
 
 class Sweeps : public testing::Test, public TestHost {};
 
+TEST_F(Sweeps, NeitherTheLogNorASweepStopsTheOtherWhileGrowthIsSlow) {
+  constexpr uint32_t kPages = 2048;
+  constexpr uint64_t kVms = 4;  // One for each lane.
+  options.settings.replay = 1 * MiB;
+  options.settings.memory = 64 * MiB;
+  open();
+  for (uint64_t vm = 1; vm <= kVms; ++vm) ASSERT_TRUE(save(test_meta(VmId{vm}, {kPages + 4, 0})));
+  std::mt19937_64 random(1);
+  int most_growths = 0;  // That one checkpoint has waited for.
+  workers().hang(Crew::growth);
+  for (CheckpointNumber number = 1; number < kPages; ++number) {
+    for (uint64_t vm = 1; vm <= kVms; ++vm) {
+      // One page in four is new, so the store must both grow and clean.
+      const Checkpoint next = filling(number, number % 4 == 0 ? number - 4 : random() % number, 4, 'a');
+      bool durable = false;
+      store->append(VmId{vm}, next, [&] { durable = true; });
+      settle();
+      for (int growths = 1; !durable; ++growths) {
+        ASSERT_GT(workers().release(), 0);
+        workers().hang(Crew::growth);
+        settle();
+        most_growths = std::max(most_growths, growths);
+      }
+      ASSERT_TRUE(apply(next, VmId{vm}));
+    }
+  }
+  EXPECT_THAT(most_growths, testing::AnyOf(1, 2));
+}
+
 TEST_F(Sweeps, LanesWorkSideBySideAndCleanWithoutLosingAPage) {
   constexpr ImageSizes kSizes{300, 8};
   options.settings.least = 2 * MiB;

@@ -153,9 +153,9 @@ bool Sweeper::has_room(VmId vm, uint64_t bytes) const {
 
 uint64_t Sweeper::spare_segments() const { return minus(pool_.free(), kept_ + kAhead); }
 
-bool Sweeper::full() const {
-  return writer_.waiting() && !behind() && (pool_.free() > 0 || pool_.room() == 0);
-}
+bool Sweeper::is_help_coming() const { return behind() || (pool_.free() == 0 && pool_.room() > 0); }
+
+bool Sweeper::full() const { return writer_.waits_for_room() && !is_help_coming(); }
 
 void Sweeper::go_on() {
   take_stock();
@@ -353,12 +353,20 @@ void Sweeper::share_out(const Sweep::Plan& whole) {
   }
 }
 
+// Growth can be slower than a sweep, which would then take each new segment, and stop the log until its end.
+// If the log always came first, it would have to stop for a sweep that had fallen behind. So they take turns.
+bool Sweeper::is_logs_turn() const {
+  return pool_.is_growing() && pool_.free() == 1 && pool_.taken() == last_given_;
+}
+
 void Sweeper::give_segments() {
   for (Lane& lane : round_->lanes) {
     if (lane.state() != Lane::State::needs_segment) continue;
     if (pool_.free() == 0) return pool_.borrow();
+    if (is_logs_turn()) return;
     ++round_->taken;
     lane.take_segment();
+    last_given_ = pool_.taken();
   }
 }
 

@@ -31,6 +31,8 @@ class Sweeper {
   bool has_room(VmId vm, uint64_t bytes) const;
   // Votes may use all but what one sweep needs. That sweep frees the segments that they have left behind.
   bool may_take_segment() const { return pool_.free() > 0 && pool_.room() > std::max(owed_, still_needed()); }
+  // A refusal now may be only for a sweep that is behind or for growth, and does not show a full store.
+  bool is_help_coming() const;
 
   void note_change(VmId vm) { stock_.note_change(vm); }
 
@@ -90,6 +92,7 @@ class Sweeper {
   Cleaning choose_cleaning(const std::set<uint64_t>& candidates) const;
   Cleaning choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const;
   void share_out(const Sweep::Plan& whole);
+  bool is_logs_turn() const;
   void give_segments();
   void lane_stopped();
   uint64_t live_in(uint64_t segment) const;
@@ -110,6 +113,7 @@ class Sweeper {
   std::shared_ptr<const void> era_ = std::make_shared<char>();
   std::optional<Round> round_;
   uint64_t written_bytes_ = 0;
+  uint64_t last_given_ = 0;      // The pool's count when a lane last took a segment.
   uint64_t swept_at_ = 0;        // How much had been logged when the last sweep began.
   bool counts_are_old_ = false;  // Much that the last sweep counted may be dead.
   bool more_to_gain_ = true;     // Another sweep may free more.

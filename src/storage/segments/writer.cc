@@ -97,7 +97,12 @@ void Writer::begin_frames() {
   right_of_way_.let_sweeps_go();
   while (!paused_ && begin_frame(Kind::plain)) {
   }
-  if (waiting_) hooks_.on_change();
+  if (waiting()) hooks_.on_change();
+}
+
+// The reason is asked for now. By the time that the sweeper looks, a passing one would have gone.
+void Writer::note_refusal() {
+  waits_ = std::max(waits_, hooks_.is_help_coming() ? Waits::for_a_while : Waits::for_room);
 }
 
 // No sweep can free the log's own segment, so even an idle log moves on from a tainted one.
@@ -127,12 +132,12 @@ bool Writer::begin_frame(Kind kind) {
   const auto lines = queue_.in_order(pool_.write_size());
   if (!may_begin(kind, lines)) return false;
   const uint64_t size = pool_.segment_size();
-  if (kind == Kind::plain) waiting_ = false;  // Only this kind looks at every line.
+  if (kind == Kind::plain) waits_ = Waits::no;  // Only this kind looks at every line.
   if (open_.echoes.size() > size / kEchoesShare) open_.echoes.clear();
   const bool leaving = must_leave_segment();
   if (leaving || (fill(kind, lines, next_.address, (size - next_.address % size) % size) && frame_.empty())) {
     if (!hooks_.may_take_segment()) {
-      waiting_ = true;
+      note_refusal();
       return false;
     }
     const uint64_t number = pool_.next(true);
@@ -173,7 +178,7 @@ bool Writer::fill_from(LogQueue::Line& line, uint64_t share) {
   for (bool first = true; !line.entries.empty(); line.entries.pop_front(), first = false) {
     Entry& entry = line.entries.front();
     if (entry.left() > 0 && !hooks_.has_room(line.vm, entry.left())) {
-      waiting_ = true;
+      note_refusal();
       return false;
     }
     if (entry.left() > 0 && share == 0) return true;

@@ -34,7 +34,8 @@ class Writer {
   struct Hooks {
     std::function<bool(VmId vm, uint64_t bytes)> has_room;  // For the rest of a body.
     std::function<bool()> may_take_segment;
-    std::function<void()> on_change;  // The log has grown, or something waits for room.
+    std::function<bool()> is_help_coming;  // The refusal that was just given may be a passing one.
+    std::function<void()> on_change;       // The log has grown, or something waits for room.
   };
 
   Writer(Disk& disk, Pool& pool, OpenLog open, const Settings& settings, Hooks hooks)
@@ -58,11 +59,14 @@ class Writer {
   uint64_t logged() const { return open_.replayed + logged_; }
   uint64_t written_bytes() const { return logged_; }
   uint64_t slowed_bytes() const { return slowed_; }  // Those of them that left more waiting for a slow disk.
-  bool waiting() const { return waiting_; }
+  bool waiting() const { return waits_ != Waits::no; }
+  bool waits_for_room() const { return waits_ == Waits::for_room; }
   // The segments that it is writing, or that hold part of a body whose record is not yet durable.
   std::set<uint64_t> segments_in_use() const;
 
  private:
+  enum class Waits : uint8_t { no, for_a_while, for_room };
+
   struct Piece {
     Bytes bytes;
     std::shared_ptr<const Vault> vault;
@@ -101,6 +105,7 @@ class Writer {
 
   size_t being_written(Kind kind) const;
   void begin_frames();
+  void note_refusal();
   bool must_leave_segment() const;
   bool may_begin(Kind kind, std::span<LogQueue::Line* const> lines) const;
   bool begin_frame(Kind kind);
@@ -135,7 +140,7 @@ class Writer {
   bool paused_ = false;
   bool acknowledging_ = false;
   bool gathering_ = false;
-  bool waiting_ = false;
+  Waits waits_ = Waits::no;
   uint64_t logged_ = 0;
   uint64_t slowed_ = 0;
 };
