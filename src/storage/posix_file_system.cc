@@ -3,13 +3,10 @@
 #include <fcntl.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -31,8 +28,6 @@ namespace {
 
 // A commit waits for the direct write that the device is busy with, so long ones go in pieces.
 constexpr size_t kDirectPiece = 512 * KiB;
-// While pages are being mapped, no other thread of the process can change its mappings.
-constexpr uint64_t kMappedAtOnce = 64 * KiB;
 // More calls of `write_durably` than this take turns.
 constexpr size_t kDurableWriters = 8;
 // A daemon that was just killed keeps its lock until its last write returns.
@@ -142,7 +137,6 @@ class PosixFile final : public File {
   }
 
   Result<> reserve(uint64_t offset, uint64_t size) override {
-    if (is_in_ram()) KEEL_TRY(grow_to(offset + size).map([&] { touch(offset, size); }));
     KEEL_TRY(allocate(offset / kBlockSize, round_up_to_block(offset + size) / kBlockSize));
     return grow_to(offset + size);
   }
@@ -193,22 +187,6 @@ class PosixFile final : public File {
   Result<> grow_to(uint64_t end) {
     const std::lock_guard lock(growing_);
     return size().and_then([&](uint64_t now) { return now < end ? resize(end) : Result<>{}; });
-  }
-
-  bool is_in_ram() const {
-    struct statfs volume {};
-    return fstatfs(*fd_, &volume) == 0 && volume.f_type == TMPFS_MAGIC;
-  }
-
-  // In RAM a file's blocks are pages, which take 1 ms for 4 MiB to allocate. A hypervisor may need 15 ms more
-  // once they are first used. `fallocate` and writes would hold the file's lock for all that time, and
-  // reading through a mapping does not. What this fails to do, `allocate` does or reports.
-  void touch(uint64_t offset, uint64_t size) const {
-    void* const mapped = mmap(nullptr, size, PROT_READ, MAP_SHARED, *fd_, static_cast<off_t>(offset));
-    if (mapped == MAP_FAILED) return;
-    for (uint64_t at = 0; at < size; at += kMappedAtOnce)
-      madvise(static_cast<char*>(mapped) + at, std::min(kMappedAtOnce, size - at), MADV_POPULATE_READ);
-    munmap(mapped, size);
   }
 
   // Those that have all of `flags`, in order.

@@ -22,7 +22,7 @@ namespace {
 constexpr size_t kLogThreads = 11;
 constexpr size_t kImageThreads = 4;
 constexpr size_t kSweepThreads = 4;
-constexpr size_t kGrowthThreads = 8;
+constexpr size_t kGrowthThreads = 4;
 constexpr size_t kOpeningThreads = 8;
 
 class Pool {
