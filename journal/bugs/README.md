@@ -166,6 +166,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A full disk kept its old store under the mount](storage/a-full-disk-kept-its-old-store-under-the-mount.md)
 - [A full store could not sweep](storage/a-full-store-could-not-sweep.md)
 - [A full store trusted old counts](storage/a-full-store-trusted-old-counts.md)
+- [A passing wait looked like a full store](storage/a-passing-wait-looked-like-a-full-store.md)
 - [A given-up volume passed for the store's place](storage/a-given-up-volume-passed-for-the-place.md)
 - [A good disk that came back was overwritten](storage/a-good-disk-that-came-back-was-overwritten.md)
 - [A host could not start on a full XFS that holds a copy of its store](storage/no-start-on-a-full-xfs-beside-a-copy.md)

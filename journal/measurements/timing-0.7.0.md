@@ -31,6 +31,6 @@ In all 30 runs `lost`, `duplicated`, `violations`, `undecided`, `unanswered`, `u
 | | p99, ms | 4,545, 4,033, 4,369 | 3,102, 3,465, 3,657 | Better, but overloaded |
 | | Cores | 19.4, 19.0, 18.6 | 20.1, 19.3, 20.2 | Slightly worse |
 
-The cause in `dense` has not been looked for. Its two bad runs were in the passes that waited least for the host, and left processors idle, which suggests a stall.
+The cause in `dense` [was found later](../bugs/storage/a-passing-wait-looked-like-a-full-store.md). Its two bad runs were in the passes that waited least for the host, and left processors idle, which suggests a stall.
 These runs cover only a nearly empty store's first seconds, so [its growth](../decisions/storage/growth-and-several-files.md) is the first thing to check. They do not show whether a longer run recovers.
 Growth for a fast log was taken out after these runs. They do not show that it was the cause.

@@ -71,3 +71,7 @@ The p99 was 16, 15 and 16 ms before, and 11, 17 and 13 after. That profile is fl
 ## More room for a fast log was taken out
 With growth ahead of the log, dense.toml still [had a p99 of over a second](../../measurements/timing-0.7.0.md) in two runs of three. The best run above had been without more room, and no run had shown a gain from it.
 So a store again takes more room only while guests wait for its disk.
+
+## Growth through a mapping was taken out too
+More room [was not the cause](../../bugs/storage/a-passing-wait-looked-like-a-full-store.md). The mapping made growth so slow that the log waited for it, and the sweeper took that wait for a full store.
+Growth is one `fallocate` again. In fresh memory the log thus pays for each page's first use, as it does in 0.6.0.
