@@ -64,3 +64,6 @@ The last copies were now those from a starved sender. A slow stand-in is still n
 None came under load. But 108 VMs failed over afterwards, while the bench compared replicas. Its 99 clients each looked up a host's address with `GET /v1/hosts`, which lists every VM and surveys every host.
 Daemons stalled at just the moments of those lists, with their main threads waiting for a core four fifths of the time. The client now asks first for the addresses that its host knows.
 That removes the bench's surveys, and not the weakness: a hundred at once can still fail VMs over on hosts of two cores.
+
+## The question for the last run
+With these changes, how soon after the election are the claims won, does each VM pay within 0.1 s of resuming, and do the needless failovers end? Only the whole fleet showed any of the three.
