@@ -67,3 +67,19 @@ That removes the bench's surveys, and not the weakness: a hundred at once can st
 
 ## The question for the last run
 With these changes, how soon after the election are the claims won, does each VM pay within 0.1 s of resuming, and do the needless failovers end? Only the whole fleet showed any of the three.
+
+## What the last run showed
+It was at 0ee8d406, and [has a page of its own](../../measurements/where-the-time-goes.md). The hypervisor took twice as much of the hosts' cores as in the run before, 10% against 5%.
+
+| Seconds | The run before | The last run | What had changed |
+|---|---|---|---|
+| From etcd's election to the site's median claim | 0.12 | 0.12 | The client. **No gain shows here,** perhaps because more VMs were suspected late, and one of the three members left was starved |
+| From the election to the first claim | 0.07 | 0.03 | The same |
+| From resuming to paying, at the site's median | 0.52 | 0.06 | The generator |
+| The site's VMs resumed, at the median and at worst | 0.39, 0.73 | 0.35, 1.63 | The election was 0.03 s sooner. The worst is set by the lost hosts' longest lease: 0.53 s then, and 1.5 s now |
+| The rack's last VM was protected | 33 | 21 | Nothing in the copies |
+| Needless failovers while replicas were compared, in VMs | 108 | 0 | The look-up of addresses |
+| Needless failovers from starved hosts, in VMs | 0 | 63 | The machines. The rule for sick hosts had small changes too, which were not tried apart |
+
+So nearly all of Keel's gain came with etcd's own machines. The extra slot's share in the copies' gain is unknown, since other hosts were starved in each run. In the simulator, a copy beside four
+that crawl at 1 MiB/s ends within 3 s with it, and not without. `site-4000.toml` was not run again.
