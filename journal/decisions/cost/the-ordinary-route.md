@@ -87,3 +87,24 @@ Two rounds of 3 s, with nearly empty VMs and their data in RAM. Other tenants to
 | Before | 17,500; 20,300 | 3.3; 3.0 | 13.9; 15.6 |
 | The courier on the gateway's thread, cheaper digests, and one copy fewer of each record | 20,700; 21,200 | 2.7; 2.3 | 15.5; 16.2 |
 | Slabs | 21,000; 21,900 | 2.4; 1.5 | 13.8; 15.0 |
+
+Four changes followed: the two bounds above, hash tables in the router, and fewer walks of trees for a call. With those, the old and the new build ran at the same time,
+each with three hosts and 2,800 instructions a second, on twelve processors that other work crowded. So only the two figures of a pair can be compared.
+
+| Seed | Before: p50; p99, ms | After all changes | KB between hosts |
+|---|---|---|---|
+| 1 | 80; 599 | 82; 543 | 18.7; 16.7 |
+| 2 | 82; 757 | 34; 354 | 18.8; 16.8 |
+| 3 | 114; 841 | 48; 395 | 17.9; 16.8 |
+| 4 | 2,079; 5,033 | 1,071; 4,311 | 9.5; 10.4 |
+
+Runs in turn on those processors ranked nothing: the new build was far ahead in two pairs and far behind in one, and peak.toml did not differ.
+The router's tables and the calls' trees were not timed alone. Their shares of the profile bound their gains, at about 5% of the core each.
+
+### What bounds the goals
+- **gateway: the whole machine.** 25,000 a second at 1.1 ms each is 28 of the 32 processors, so every step waits for one. That is seven times the floor, and no thread has over a fifth of it.
+  A p99 of 20 ms needs about a third less in all. The most is to be had from fewer sends and wake-ups, and from fewer trees in the inbox and the book of calls.
+- **gateway-10k** kept up, with a p50 of 16 ms and a p99 of 42 in one profiled run after the slabs. It took 23 processors, and 61 KB crossed the links for each 10 KB, where 30 must.
+- **peak, national, steady and the flood** are bounded [as before](what-bounds-the-peak.md). Only the earlier wake-up and the router's tables touch them. peak took 470 µs for an instruction, or three times the floor.
+
+Not built: connections that stay open inside the guest, and PGO, whose training run would lengthen every build.
