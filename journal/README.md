@@ -215,3 +215,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The check of OAuth and keys](testing/the-check-of-oauth-and-keys.md)
 - [Ten programs against the rule for ending](testing/ten-programs-against-the-rule-for-ending.md)
 - [A newcomer's trial of 0.7.0](testing/a-newcomers-trial.md)
+- [The hunt for Go's exit code 2, and the sanitizers before 0.7.0](testing/the-hunt-for-gos-exit-code-2.md)

@@ -6,7 +6,7 @@ which then pass for waiting, so more get in than the service has memory for. A f
 It was to be kept if the tests of rings passed unchanged, with no new 503.
 
 ## What was tried
-The experiment is the commit "Try a fixed reserve of places and a deadline for rings of calls", which the next commit removes. It deletes 1,028 lines and adds 70.
+The experiment is dfc3f540, which e327de9d removes. It deletes 1,028 lines and adds 70.
 While a VM awaits another, calls get in up to the number that the manual asks memory for, one at a time and the latest first. After 5 s in which nothing moves, one gets 503.
 Writes that are held for room have the same two rules. At a dead outlet, the latest request passes.
 
