@@ -170,6 +170,7 @@ one replaced. The [manual](../README.md) describes today's product.
 ## Measurements
 
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [The first run of the loaded fleet](measurements/the-first-loaded-fleet.md)
 - [The baseline](measurements/baseline.md)
 - [Timing 0.7.0 against 0.6.0](measurements/timing-0.7.0.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-of-0.6.0-cost.md)
