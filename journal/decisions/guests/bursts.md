@@ -162,3 +162,19 @@ and most cuts hold an output, so neither scanning less nor cutting less is open 
 
 Not built: letting the daemon's threads scan a quarter each while the runner sleeps. They do not share its address space, so they would interrupt no processor
 when they protect a page, which is what defeated the runner's own threads.
+
+## What still bounds it
+burst.toml should commit in 1 s with a p99 of 10 ms, and mixed-day.toml's burst in 2 s with tellers at 5 ms. **Neither has been shown to.** At 848b1446 they took 2.0 s and 4 to 8 s.
+
+The runner's one thread bounds the first. This profile is of a prototype on 848b1446, on ten cores of a shared machine, whose burst took 1.2 to 1.3 s.
+
+| The runner's work | Seconds |
+|---|---|
+| The guest's own code, and one fault for each page | 0.51 |
+| Scanning 2 GiB of page tables at each cut | 0.47 |
+| Changing protections | 0.18 |
+| Copying and sums | 0.17 |
+| The rest | 0.12 |
+
+The first row is the roofline while each page costs a fault. Other threads could share the scan and the copy, for an estimated 0.8 to 0.9 s. That was not built.
+mixed-day.toml has not been profiled. Its burst shares paths and stores with ledgers that write at the full rate, so the runner may not be its limit.
