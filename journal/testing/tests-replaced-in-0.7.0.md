@@ -144,6 +144,7 @@ Someone who wrote none of these changes read each. Unless a row says otherwise, 
 | `test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed` | It waits for the third member's mark, where it slept for 1 s. It had raced with [the frame that the mark causes](../decisions/failover/partial-failures.md) |
 | The simulator's timed probes | One has no key once its VM's room for keys may be used up. Seed 71000979 with sites took the right refusal for a silence |
 | The bench's `needless_failovers` | As in the table above |
+| The simulated operator's acknowledgement | It is sent after the answer that it follows, and not from within it, which no client can do. Seed 73007860 with sites had so ended a holder in the middle of its work |
 
 ## Rings of calls
 `test_busy_vms_that_call_each_other_answer_every_request` gave each client 15 s, which [ran while the VMs were stopped](../decisions/calls/a-fixed-reserve-for-rings.md#a-failure-that-was-no-deadlock).

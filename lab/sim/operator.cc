@@ -220,7 +220,10 @@ void Operator::acknowledge_whenever_held(const std::string& vm) {
       host.node().owed_swaps(vm, {}, [this, &host, vm](const Result<DebtReport>& owed) {
         if (!owed || !owed->holds_program) return;
         if (owed->ended.empty()) world_.sim.fail("a program is held, though nothing is owed");
-        host.run([&host, vm, through = owed->through] { host.node().owed_swaps(vm, {through}, kIgnore); });
+        // As a request of its own. The primary is still giving this answer, and the next may end it.
+        world_.sim.after(0ns, [&host, vm, through = owed->through] {
+          host.run([&host, vm, through] { host.node().owed_swaps(vm, {through}, kIgnore); });
+        });
       });
     });
   });

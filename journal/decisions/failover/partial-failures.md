@@ -83,4 +83,5 @@ In the other two the narrow link cost 1.23 and 0.19 s, the lossy one 1.04 and 0.
 Not built: counting a late beat's lateness towards the 0.3 s, since the beats after any jam would then pass for sickness. Nor a bar for load that follows the link's recent rate, which only the fleet could test.
 
 On two cores, a new instruction still took up to 3.5 s, of which up to 2.3 s came after the VM had resumed.
-`mixed-day.toml` on 11 cores had outages of 2.07, 0.96 and 1.40 s, and backlogs of 2.7, 1.5 and 3.1 s, before the last two changes. In the first, the slow VM was the one of 2 GiB, which had resumed after 0.66 s.
+`mixed-day.toml` on 11 cores had outages of 2.07, 0.96 and 1.40 s, and backlogs of 2.7, 1.5 and 3.1 s, before the last two changes. With them it had **3.87,** 1.06 and 0.95 s, and backlogs of 8.4, 5.6 and 2.2 s.
+In the slowest of each three, the late VM was the one of 2 GiB. It had resumed within 0.7 s, and why its first output took so long was not traced. The run of 3.87 s got under 6 cores' time.
