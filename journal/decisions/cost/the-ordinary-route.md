@@ -74,8 +74,9 @@ A busy service's checkpoint patched about 170 pages. 115 were of the kernel's he
 Each such page is compared, hashed and checked once, and then indexed and merged by three stores. The kernel now keeps small objects in slabs, and fills the lowest first.
 
 ### Wrong guesses
-- **That the core's thread was the only bound.** It ran for three quarters of the time while the busiest VMs fell behind. A service could be given only 64 requests from one epoch to the next,
+- **That two bounds held the busiest VMs back,** since the core ran for only three quarters of the time while they fell behind. A service could be given only 64 requests from one epoch to the next,
   and a busy host then waited up to 4 ms to wake it, however many it had. It is now given 64 more than it last took, and is woken once it has 16 inputs.
+  That removes a ceiling, but its gain is within the noise (the last table).
 - **Huge pages for the heap.** They halve the time of a random read in a bare loop. Here the best second decided 17,300 and 20,800 instructions, against 21,000 and 21,900 without.
 - **Wiping a slab's slots as they are freed.** 13.4 and 16.6 KB crossed the links for an instruction, against 13.8 and 15.0.
 
@@ -101,10 +102,20 @@ each with three hosts and 2,800 instructions a second, on twelve processors that
 Runs in turn on those processors ranked nothing: the new build was far ahead in two pairs and far behind in one, and peak.toml did not differ.
 The router's tables and the calls' trees were not timed alone. Their shares of the profile bound their gains, at about 5% of the core each.
 
+Last, on 32 processors from which other tenants took almost nothing, for 3 s each. The old build was not run there, and that machine was quieter than the first.
+
+| p50; p99, ms | With all changes | With the two old bounds | With busy loops taking their events each 0.3 ms (not kept) |
+|---|---|---|---|
+| gateway | 49; 1,977 and 38; 593 | 36; 977 and 30; 2,105 | 34; 2,171 and 38; 729 |
+| ... its best second | 23,400 and 25,200 | 24,300 and 23,100 | 23,000 and 24,600 |
+| peak | 7.0; 19 and 7.5; 18 | 7.6; 18 and 8.6; 24 | |
+| gateway-10k | 7.0; 14 | | |
+
 ### What bounds the goals
-- **gateway: the whole machine.** 25,000 a second at 1.1 ms each is 28 of the 32 processors, so every step waits for one. That is seven times the floor, and no thread has over a fifth of it.
+- **gateway: the whole machine.** 25,000 a second at 1.1 ms each is 28 of the 32 processors, so every step waits for one, and the busiest core thread runs for over four fifths of the time.
+  That is seven times the floor, and no thread has over a fifth of it.
   A p99 of 20 ms needs about a third less in all. The most is to be had from fewer sends and wake-ups, and from fewer trees in the inbox and the book of calls.
-- **gateway-10k** kept up, with a p50 of 16 ms and a p99 of 42 in one profiled run after the slabs. It took 23 processors, and 61 KB crossed the links for each 10 KB, where 30 must.
+- **gateway-10k** met its goal in that one run, and missed it with 42 ms in a profiled run on the first machine. There it took 23 processors, and 61 KB crossed the links for each 10 KB, where 30 must.
 - **peak, national, steady and the flood** are bounded [as before](what-bounds-the-peak.md). Only the earlier wake-up and the router's tables touch them. peak took 470 µs for an instruction, or three times the floor.
 
 Not built: connections that stay open inside the guest, and PGO, whose training run would lengthen every build.
