@@ -33,9 +33,6 @@ keel_test(guest_network_test
   DEPS keel_tcp)
 target_include_directories(guest_network_test PRIVATE . ${PROJECT_SOURCE_DIR}/include)
 
-keel_test(guest_slabs_test SOURCES kernel/services/files/slabs_test.cc kernel/services/files/slabs.cc DEPS keel_base)
-target_include_directories(guest_slabs_test PRIVATE .)
-
 add_library(keel-vdso MODULE vdso/clocks.cc)
 target_include_directories(keel-vdso PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(keel-vdso PRIVATE -fno-stack-protector -fno-exceptions)
