@@ -135,18 +135,14 @@ Someone who wrote none of these changes read each. Unless a row says otherwise, 
 | Three tests of rollouts that fail a health path | They skip the rehearsal, which would now refuse the release first. A new case covers that |
 | The bench's `needless_failovers` | For a while any `slow_net` on the primary excused a failover. Now only one that makes a host sick does: a sixth of its packets lost, 6 Mbit/s at most, or 32 ms each way |
 | **Weaker:** the store's crash variants `slow_and_hurried` and `several_lanes` | They run on format 5, and no longer on 4. Other variants still cover 4 |
-| **Ended:** `AFullRingOnlyDelaysPackets` | The kernel no longer sees a full ring, since the runner holds the guest |
-
-## Not yet read by someone else
-
-| Test | Change |
-|---|---|
+| `AFullRingOnlyDelaysPackets` | The kernel no longer sees a full ring, since the runner holds the guest. `AnHourInWhichTheGuestIsHeldOnlyDelaysPackets` and `AGuestThatIsHeldOnlyDelaysItsPackets` replace it |
+| **Easier:** the bench's limits on outages | Its generator tries a backup after 100 ms of a host's silence, as the Python client does. It had waited for up to 0.6 s, so outages from before do not compare |
+| The simulator's slow workers | The store has a fifth crew, so a seed may slow another than before |
 | `test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed` | It waits for the third member's mark, where it slept for 1 s. It had raced with [the frame that the mark causes](../decisions/failover/partial-failures.md) |
-| The simulator's timed probes | One has no key once its VM's room for keys may be used up. Seed 71000979 with sites took the right refusal for a silence |
-| The bench's `needless_failovers` | As in the table above |
+| **Narrower:** the simulator's timed probes | One has no key once its VM's room for keys may be used up. Seed 71000979 with sites took the right refusal for a silence |
 | The simulated operator's acknowledgement | It is sent after the answer that it follows, and not from within it, which no client can do. Seed 73007860 with sites had so ended a holder in the middle of its work |
 
 ## Rings of calls
 `test_busy_vms_that_call_each_other_answer_every_request` gave each client 15 s, which [ran while the VMs were stopped](../decisions/calls/a-fixed-reserve-for-rings.md#a-failure-that-was-no-deadlock).
 All 96 must now be answered within 10 s of the first `keel vm start`. The old limit left the first client about 10 s after that on free cores, and the last one 13 s.
-The requests are the same, and each answer must now be 200 too.
+The requests are the same, and each answer must now be 200 too. Someone else read this change too.
