@@ -43,7 +43,6 @@ keel_test(vm_test
   DEPS keel_vm_testing)
 file(GLOB_RECURSE kernel_tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/guest/kernel/*_test.cc)
 keel_test(kernel_test SOURCES ${kernel_tests} ${PROJECT_SOURCE_DIR}/guest/kernel/services/http/number_set.cc
-                              ${PROJECT_SOURCE_DIR}/guest/kernel/services/files/slabs.cc
   DEPS keel_files keel_vm_testing)
 target_include_directories(kernel_test PRIVATE ${PROJECT_SOURCE_DIR}/guest)
 keel_fuzzer(loader_fuzz SOURCES loader_fuzz.cc DEPS keel_vm)

@@ -71,7 +71,10 @@ The threads of the gateway, the wire and the generator spend 27 to 50% of their 
 
 ### What a checkpoint held
 A busy service's checkpoint patched about 170 pages. 115 were of the kernel's heap, with 30 bytes on each: a request's objects filled the holes between lasting ones.
-Each such page is compared, hashed and checked once, and then indexed and merged by three stores. The kernel now keeps small objects in slabs, and fills the lowest first.
+Each such page is compared, hashed and checked once, and then indexed and merged by three stores. Slabs for small objects, filled lowest first, cut that (6cdb4308, with 207b87f5).
+
+**The slabs were taken out again.** With them, a guest of 8 MiB that made swaps with random numbers took ten times as long, and one aborted, so two tests of test_hasty_service.py failed.
+Both pass without. Why was not traced: each new slab first asked the heap for 48 KiB more, and part-filled slabs keep memory. They had gained 1 to 3% in rate. Every later figure on this page is with them.
 
 ### Wrong guesses
 - **That two bounds held the busiest VMs back,** since the core ran for only three quarters of the time while they fell behind. A service could be given only 64 requests from one epoch to the next,

@@ -7,8 +7,6 @@
 #include <cstring>
 #include <new>
 
-#include "kernel/services/files/slabs.h"
-
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's --wrap sets the
 // names.
 extern "C" {
@@ -37,24 +35,21 @@ Spare* spare = nullptr;
 Header* top = nullptr;
 Header* unused = nullptr;
 
-bool is_refused() {
+void* from_heap(size_t size) {
   auto& faults = keel_heap_faults;
-  if (faults.refused == 0) return false;
+  if (faults.refused == 0) return __real_malloc(size);
   volatile uint64_t& left = faults.granted > 0 ? faults.granted : faults.refused;
   left = left - 1;
-  return &left == &faults.refused;
+  return &left == &faults.granted ? __real_malloc(size) : nullptr;
 }
 
-// Slabs and large buffers, such as pipes', must not take the last of the heap: the next request needs some.
+// Large buffers, such as pipes', must not take the last of the heap: the next request needs some.
 void* leaving_room(size_t size) {
-  constexpr size_t kRoom = 49152;
-  void* const memory = size > SIZE_MAX - kRoom ? nullptr : __real_malloc(size + kRoom);
-  return memory != nullptr ? std::realloc(memory, size) : nullptr;  // To shrink cannot fail.
-}
-
-void* from_heap(size_t size) {
   constexpr size_t kLarge = 16384;
-  return size < kLarge ? __real_malloc(size) : leaving_room(size);
+  constexpr size_t kRoom = 49152;
+  if (size < kLarge) return from_heap(size);
+  void* const memory = size > SIZE_MAX - kRoom ? nullptr : from_heap(size + kRoom);
+  return memory != nullptr ? std::realloc(memory, size) : nullptr;  // To shrink cannot fail.
 }
 
 void* from_spare(size_t size) {
@@ -85,7 +80,7 @@ void set_memory_aside() {
 
 extern "C" {
 void* __wrap_malloc(size_t size) {
-  void* const memory = keel::kernel::is_refused() ? nullptr : __real_malloc(size);
+  void* const memory = keel::kernel::from_heap(size);
   return memory != nullptr ? memory : keel::kernel::from_spare(size);
 }
 
@@ -98,15 +93,8 @@ void __wrap_free(void* memory) { keel::kernel::release(memory); }
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
-void* operator new(size_t size) {
-  using namespace keel::kernel;
-  void* const object = is_refused() ? nullptr : slabs::take(size, leaving_room, from_heap);
-  if (object == nullptr) throw std::bad_alloc();
-  return object;
+void* operator new(size_t size) {  // NOLINT(misc-new-delete-overloads,cert-dcl54-cpp): `delete` calls free.
+  void* const memory = keel::kernel::leaving_room(size);
+  if (memory == nullptr) throw std::bad_alloc();
+  return memory;
 }
-
-void operator delete(void* object) noexcept {
-  if (object != nullptr) keel::kernel::slabs::give_back(object);
-}
-
-void operator delete(void* object, size_t) noexcept { operator delete(object); }
