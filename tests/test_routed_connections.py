@@ -63,7 +63,7 @@ def test_a_connection_outlives_its_primary_and_the_routers_next_hop(cluster, rou
     with routed.among_peers():
         counter = Counter(socket.create_connection((vm["network"]["address"], 6379), 30), "key")
     counter.await_progress()
-    assert cluster.metric("h4", 'keel_packet_bytes_total{direction="in"}') > 0
+    wait_for(lambda: cluster.metric("h4", 'keel_packet_bytes_total{direction="in"}') > 0, "h4's next count")
     for is_next_hop in (False, True, True):
         primary = cluster.wait_until_protected("cache")["primary"]
         if is_next_hop:
