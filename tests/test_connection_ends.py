@@ -120,6 +120,8 @@ def test_a_peers_reset_during_the_drain_holds_the_next_program(c):
                          ids=["drain", "write"])
 def test_a_kill_at_the_end_of_the_grace_names_the_connection_and_resets_it(c, size, steps):
     with talking(c, "end", size, *steps) as connection:
+        if "term" not in steps:  # It fills its 40 MB first, which can outlast the grace on a busy machine.
+            assert connection.recv(1, socket.MSG_PEEK)
         restart(c, "--grace", 1, "--finish-within", 0)
         check_held(c, "bytes that the program wrote")
         with pytest.raises(ConnectionResetError):
