@@ -98,7 +98,7 @@ def test_a_request_is_found_by_its_key_and_shows_no_secret(c, exposed, tmp_path)
         held = pool.submit(web.ask, "/pay?hold&tag=a&a-very-long-password", headers={"Idempotency-Key": "r1"})
         try:
             wait_for(lambda: web.ask("/runs").json().get("a"), "the guest to take it")
-            [request] = traced(c, "r1", "requests")
+            [request] = wait_for(lambda: traced(c, "r1", "requests"), "the primary to hear of the hostname")
             [listed] = c.keel("vm", "requests", "name=web*")["vms"][web.name]["requests"]
         finally:
             web.ask("/release?tag=a")

@@ -36,6 +36,7 @@ def test_a_host_can_go_back_until_its_store_has_several_files(site):
     for host in HOSTS:
         assert site.await_start(host)
     site.cluster.keel("host", "raise-level")
+    wait_for((folder / "data-7").exists, "h1 to hear of the level")  # Until then, it only grows `data`.
     site.cluster.create_vm("bulk", guest="probe", memory_mib=96, hosts=MEMBERS)
     site.cluster.send("bulk", "scribble 0 20000 1 4096 1")
     digest = site.cluster.send("bulk", "digest 0 20000")
