@@ -116,6 +116,7 @@ def test_a_peers_reset_during_the_drain_holds_the_next_program(c):
     check_held(c, "bytes that the program wrote")
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("size, steps", [(BUFFERED, ["term", "write"]), (ENDLESS, ["write"])],
                          ids=["drain", "write"])
 def test_a_kill_at_the_end_of_the_grace_names_the_connection_and_resets_it(c, size, steps):

@@ -119,6 +119,7 @@ def test_a_response_is_whole_only_at_the_end_of_its_stream(bank):
     assert (got.verdict, got.body, len(bank.arrivals(place))) == ((201,), "whole", 2)
 
 
+@pytest.mark.timed
 def test_a_timed_out_attempt_ends_once_the_service_has_read_its_reset(bank):
     place = bank.place("hold", "hasty")
     assert bank.relay.call(place).verdict == (201,)
@@ -126,6 +127,7 @@ def test_a_timed_out_attempt_ends_once_the_service_has_read_its_reset(bank):
     assert len({seen["port"] for seen in bank.events(place)}) == 1
 
 
+@pytest.mark.timed
 def test_a_timed_out_attempt_at_a_frozen_service_ends_only_with_its_socket(bank):
     place = bank.place("freeze", "hasty")
     with ThreadPoolExecutor(1) as pool:

@@ -139,6 +139,7 @@ Someone who wrote none of these changes read each. Unless a row says otherwise, 
 | **Easier:** the bench's limits on outages | Its generator tries a backup after 100 ms of a host's silence, as the Python client does. It had waited for up to 0.6 s, so outages from before do not compare |
 | `test_a_connection_outlives_its_primary_and_the_routers_next_hop` | It waits for the next hop's count of packets, which is published each 100 ms |
 | `test_a_kill_at_the_end_of_the_grace_names_the_connection_and_resets_it[write]` | It waits until the write has begun. The kill could have come first |
+| A test of `keel trace --key`, and the upgrade's test of data files | They wait until the primary has heard of the hostname, or the host of the level |
 | The simulator's slow workers | The store has a fifth crew, so a seed may slow another than before |
 | `test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed` | It waits for the third member's mark, where it slept for 1 s. It had raced with [the frame that the mark causes](../decisions/failover/partial-failures.md) |
 | **Narrower:** the simulator's timed probes | One has no key once its VM's room for keys may be used up. Seed 71000979 with sites took the right refusal for a silence |
