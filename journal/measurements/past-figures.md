@@ -1,6 +1,80 @@
 # Past measurements
 
-These were on the manual's [page of figures](../../docs/performance.md). All but the first table are of release 0.1.0, which had another store.
+These were on the manual's [page of figures](../../docs/performance.md). From "Method" on, all are of release 0.1.0, which had another store.
+
+## Heavy load with 0.4.0 and 0.5.0
+
+Each workload was shortened to between 5 and 15 s, and run three times with each release. All but the first three kept their data in RAM.
+The machine ran nothing else, but its host had other tenants. Nothing was lost or repeated, and load caused no failover.
+**No workload met all of its targets.** [The journal](timing-0.5.0.md) has each run.
+
+| Workload | p99 of 0.4.0, ms | p99 of 0.5.0 | Target | Bulk work done by 0.4.0, % | By 0.5.0 |
+|---|---|---|---|---|---|
+| `busy-links` | 251 to 274 | 15 to 17 | 12 | 45 | 45 to 46 |
+| `busy-disks` | 123 to 131 | 16 to 18 | 12 | 55 to 56 | 61 |
+| `brownout` | 56 to 59 | 12 to 13 | 12 | 92 to 94 | 87 to 94 |
+| `dense`: 20 VMs a host | 212 to 268 | 16 to 29 | 15 | 25 to 30 | 55 to 70 |
+| `burst`: the bursting VM | 18 to 20 | 14 to 15 | 10 | All, in 1.4 to 1.7 s | All, in 1.8 to 2.0 s |
+| `burst`: its neighbours | 8.0 to 10.4 | 7.5 to 8.0 | 8 | All | All |
+| `steady`, with its spike | 5.1 to 12, on 9.3 to 9.7 cores | 5.2 to 8.0, on 7.9 to 8.4 | 3, on 4 | All | All |
+| `peak`: 50,000 a second | 2,419 to 3,868 | 25, 29 and 1,578 | 10 | All | All |
+| `site`: one of three is lost | 353 to 378 | 83 to 275 | 50 | All | All |
+
+In `site`, the last VM served again after 0.45 to 0.55 s, against a target of 0.5 s. With 0.4.0 and its own bench that took 0.82 to 1.18 s.
+
+## Costs for sizing with 0.5.0
+
+These are from one short run of each file, on three hosts of one shared machine.
+
+| | `sizing-usual` | `sizing-busy` |
+|---|---|---|
+| A VM's blocks a second | 50, which compress by half | 5,000 random |
+| A VM's cores, on three hosts together | 0.08 | 0.45 |
+| A VM's traffic to both backups | 0.35 MB/s | 47 MB/s |
+| A host's cores | 1.6 | 9 |
+| A host's link, each way | 56 Mbit/s | 7.6 Gbit/s |
+| A rack's uplink, each way | 1.1 Gbit/s | 151 Gbit/s |
+| A host's disk | 25 MB/s | 1.7 GB/s, or about 2.1 once it must clean |
+| ... in a day | 2.2 TB | 180 TB |
+
+On [six overloaded machines](busy-links-and-disks.md#on-separate-machines), 0.5.0 had a tenth of 0.4.0's p99, but did about a quarter fewer writes.
+
+Through [a rack's loss](fleet.md) with 0.1.0, each of five etcd members used at most 0.25 cores and 215 MiB. At 10,000 swaps a second, `keel-bank` took 3.8 cores and 42 MB/s of disk.
+
+## A store that cleans
+
+`keel bench workloads/FILE.toml --duration 30`, with an early release on a virtual machine of 32 cores. Each workload overwrites its stores three times before it counts, and they clean at
+twice their pages. The four ran side by side, on twelve cores and one disk, while other work loaded the rest. There were three rounds, of which the first two had
+slightly older code; the table has the last. Every VM did all of its work.
+
+| File | Changes | Bytes written for each sent | Target | p99, ms | Target |
+|---|---|---|---|---|---|
+| `cleaning-patches` | 8 to 512 bytes, scattered, and some blocks | 3.1 | 3, **missed** | 12 | 5, **missed** |
+| `cleaning-hot` | 1 to 16 bytes, in a hot set that moves | 2.7 | 3 | 9.5 | 5, **missed** |
+| `cleaning-scan` | 1 to 3 KiB of each page in turn | 3.4 | 3, **missed** | 6.7 | 5, **missed** |
+| `cleaning-blocks` | 5,000 blocks a second | 2.25 | 1.9, **missed** | 16 | 15, **missed** |
+
+[An ideal log](../decisions/storage/cleaning.md) would write about 2.15 for those blocks.
+
+With their data in RAM, and the two versions in turn:
+
+| File | | 0.1.0 | 0.2.0 |
+|---|---|---|---|
+| `resume-large`: a full 2 GiB VM | The median gap of a move, ms | 5.0, 3.7 | 10.6, 8.9 |
+| | In a failover, from starting the guest to its first output, ms | 5.8, 5.2 | 7.9, 6.3 |
+| `restart-full`: a host with 60 full replicas of 40 MiB | From its crash until all are current, s | 1.04, 1.03, 1.00 | 0.43, 0.42, 0.42 |
+
+So a large VM resumes a few milliseconds later than it did. The last row includes noticing the crash, which took 0.1.0 most of its time.
+
+## Targets with 0.1.0
+
+| File in `workloads/` | Target | 0.1.0 |
+|---|---|---|
+| `burst` | The bursting VM's p99 at most 25 ms, its neighbours' 10 ms, and committed within 1 s | 17 to 78 ms, 4.4 to 35 ms, and 1.1 to 6.6 s |
+| `burst-1gbit` | p99 at most 100 ms, and no failover | 50 ms, and none |
+| `idle` | Under 0.1% of a core and 4 MiB for each VM, and no disk writes | 0.07%, 3.5 MiB, and none |
+| `overload` | Bounded memory, refusals, and no failover | Met, at 190,000 instructions a second |
+| `moves-200` | A gap of 25 ms at worst | Median 3.6 ms, worst 18 ms |
 
 ## The first version with the log as its store (cb3124f) against 0.1.0
 

@@ -38,7 +38,7 @@ Beyond 16, cleaning folds a chain before its length does. Chains of under 1 KiB 
 
 ## Other localities and sizes
 
-The `cleaning-*` workloads overwrite their stores three times before they count. [docs/performance.md](../../../docs/performance.md#a-store-that-cleans) has their figures.
+The `cleaning-*` workloads overwrite their stores three times before they count. [Past measurements](../../measurements/past-figures.md#a-store-that-cleans) has their figures.
 The worst was `cleaning-scan`, at 4.3 bytes for each byte sent: a patch of half a page was logged, written again by the sweep, and soon folded. A page's first patch of 1 KiB or more
 now stays in the log, unless its checkpoint is packed. That gives 3.4. **The target of 3 is missed there, and narrowly by `cleaning-patches`.** What remains is the page itself:
 in twice its size there is room for only a page of patches, so it is written again for every 2 to 4 KiB that change.
