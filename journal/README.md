@@ -213,6 +213,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Tests that were replaced in 0.7.0](testing/tests-replaced-in-0.7.0.md)
 - [The simulated operator left a VM stopped](testing/the-simulated-operator-left-a-vm-stopped.md)
 - [The second reading of 0.7.0's tests](testing/the-second-reading-of-0.7.0s-tests.md)
+- [The last check of 0.7.0](testing/the-last-check-of-0.7.0.md)
 - [The check of OAuth and keys](testing/the-check-of-oauth-and-keys.md)
 - [Ten programs against the rule for ending](testing/ten-programs-against-the-rule-for-ending.md)
 - [A newcomer's trial of 0.7.0](testing/a-newcomers-trial.md)

@@ -121,3 +121,7 @@ The test is unchanged, and a new one tries a hundred flows.
 ## Measured
 
 A warm run with the `timed` stage, in a fresh clone on 32 idle cores, took 1,101 s: 48 s to build, 718 s for the tests that run together, and 334 s for those that run alone.
+
+With the tests of TCP and HTTP/2 it takes 1,399 s, so **the aim of 20 minutes is missed.** The tests that run together take 966 s, and leave their cores 7 to 30% idle.
+With 23 workers, not 14, they were no faster, and one timed out. The other row's eight cores are free for the last ten minutes. They could take tests that run alone,
+but those would then have 8 cores, not 12, beside a full machine. That was not tried.
