@@ -8,7 +8,7 @@ Its four records, which are longer forms of `tests/independent`, were made again
 | Record | Size | Faults |
 |---|---|---|
 | The gateway with keys, and calls with and without keys | 63,704 payments, and 28 in doubt | 36 |
-| The same on 256 outlets |  payments, and  in doubt | 30 |
+| The same on 256 outlets | 41,920 payments, and 21 in doubt | 30 |
 | TCP | 78,228 payments | 38 |
 | Swaps, disks and stale writes | 12,536 requests | The longest outage was 1.55 s |
 
