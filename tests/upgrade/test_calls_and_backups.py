@@ -92,7 +92,7 @@ class Checks:
     def raise_and_fail_over(self, operator):
         assert level(self.c) == 8
         self.nothing_is_forgotten()
-        assert self.c.keel("host", "raise-level")["level"] == 9
+        assert self.c.keel("host", "raise-level")["level"] == 10
         self.move_all(H3)
         operator.crash(H3)
         self.nothing_is_forgotten()

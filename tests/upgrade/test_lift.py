@@ -97,7 +97,7 @@ def test_a_crashed_business_goes_on_under_load(crashed, past, tmp_path):
         operator.move_all(H1)
         operator.crash(H1)
         business.renew_kernels(past.release)
-        assert c.keel("host", "raise-level")["level"] == 9
+        assert c.keel("host", "raise-level")["level"] == 10
         if past.release == "0.4.0":
             business.go_back()
         operator.move_all(H2)

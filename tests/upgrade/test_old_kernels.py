@@ -46,7 +46,7 @@ def test_an_upgrade_does_not_end_while_a_service_has_the_first_kernel(lifted, pr
         c.keel("vm", "stop", "old")
     c.keel("vm", "start", "old")
     c.keel("vm", "restart", "old", "--reconciles", program=program)
-    assert c.keel("host", "raise-level") == {"level": 9}
+    assert c.keel("host", "raise-level") == {"level": 10}
     service.name = "old"  # It runs that program now.
     assert service.swap(number=0, key="carol", value="100")[0] == 200
     assert service.json(path="/many?count=5000&at_once=64").keys() == {"200", "409"}

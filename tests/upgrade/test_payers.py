@@ -86,7 +86,7 @@ def test_payers_are_upgraded_declared_and_restarted(site, roots, root, debtor, t
         operator.move_all(H2)
         for host in HOSTS[1:]:
             operator.install(host, BUILD)
-        assert (level(c), c.keel("host", "raise-level")["level"]) == (8, 9)
+        assert (level(c), c.keel("host", "raise-level")["level"]) == (8, 10)
 
         # Their guests still have the old kernel, and already follow the rule.
         # The teller has no port, so it counts as an unfinished job.

@@ -21,4 +21,4 @@ def test_the_command_waits_until_every_kernel_is_known(lifted):
         time.sleep(3)
         assert not raised.done(), raised.exception()
         lifted.start(H1, H2, H3)
-        assert raised.result() == {"level": 9}
+        assert raised.result() == {"level": 10}

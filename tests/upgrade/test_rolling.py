@@ -230,7 +230,7 @@ def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots,
         operator.install(H1, BUILD)
 
         assert level(cluster) == 8
-        assert cluster.keel("host", "raise-level")["level"] == 9
+        assert cluster.keel("host", "raise-level")["level"] == 10
         operator.install(H1, BUILD)
         operator.move_all(H3)
         operator.crash(H3)
@@ -282,7 +282,7 @@ def test_an_earlier_release_is_upgraded_on_all_hosts_together(site, roots, tmp_p
 
         assert old_kernels(cluster) >= {"go", "python"}
         business.restart_all()
-        assert cluster.keel("host", "raise-level")["level"] == 9
+        assert cluster.keel("host", "raise-level")["level"] == 10
         operator.move_all(H2)
         operator.crash(H2)
         business.pay_ten_more(THIS_TREE)

@@ -2,6 +2,6 @@
 
 namespace keel {
 
-Versions own_versions() { return {.oldest = 8, .newest = 9}; }
+Versions own_versions() { return {.oldest = 8, .newest = 10}; }
 
 }  // namespace keel

@@ -17,6 +17,8 @@ inline constexpr Version kSeventhLevel = 7;
 inline constexpr Version kEighthLevel = 8;
 // From here on hosts may use the formats of 0.7.0 that a host of 0.6.0 must not ignore.
 inline constexpr Version kNinthLevel = 9;
+// And from here on those of 0.8.0 that a host of 0.7.0 must not ignore.
+inline constexpr Version kTenthLevel = 10;
 
 struct Versions {
   Version oldest = 0;

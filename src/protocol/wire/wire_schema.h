@@ -13,6 +13,10 @@
 //   600-619 ends and debts            620-639 jobs and roots        640-659 calls
 //   660-679 requests and keys         680-699 failovers             700-739 the network
 //   760-779 halts
+// And wire version 10:
+//   800-819 calls and debts           820-839 the network           840-859 releases and jobs
+//   860-879 requests and hostnames    880-899 recovery and backups  900-919 guests
+//   920-939 copies and failovers
 #pragma once
 
 #include "base/protobuf.h"
