@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "protocol/network/rules.h"
 #include "protocol/ports/machine.h"
 #include "protocol/program/file_choices.h"
 
@@ -72,6 +73,8 @@ struct RestartRequest {
   bool probes = false;                // It only rehearses `back`, and sends that a request.
   bool kills =
       false;  // It may end a job that is unfinished, and a stopped program that cannot end by itself.
+  std::optional<network::Rules> rules;  // Those that come with `with`. Their address does not count.
+  std::string hostnames;                // As in Release, of the one that it replaces.
 };
 
 inline std::string to_string(const GuestExit& exit) {

@@ -25,6 +25,7 @@ enum Kind : uint32_t {
   kWork = 440,          // Only hosts of 0.6.0 read or write it.
   kPastRestarts = 441,  // Each has many.
   kUnnamedRestarts = 442,
+  kRuleChanges = 840,  // An older holder must not meet it.
 
   // Admission.
   kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.

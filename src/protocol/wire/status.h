@@ -62,7 +62,8 @@ struct ProgramStatus {
   std::string run;                       // Likewise.
   std::string kind;                      // These two are as declared.
   bool reconciles = false;
-  bool not_run = false;  // As in Release.
+  bool not_run = false;    // As in Release.
+  bool withdrawn = false;  // Its run was ended before it began, so a restart can still bring it.
 };
 
 // Who wrote an HTTP service's reply that has a status of 500 or more.
@@ -163,6 +164,7 @@ struct VmStatus {
   uint64_t open_connections = 0;  // Of TCP.
   // It is halted only until its next start (Goal::fault), and nothing is known of its program or its output.
   bool has_fault = false;
+  bool restart_waits = false;  // For a program to end that it must not kill. A later restart may take over.
   std::optional<Duration> oldest_call;  // How long this holder has had a payment open, if it has any.
 };
 

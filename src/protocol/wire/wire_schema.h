@@ -111,7 +111,7 @@ KEEL_FIELDS(FollowerStatus, (1, host), (2, member), (3, state), (4, durable), (5
             (7, copy_share), (8, copied_bytes));
 KEEL_FIELDS(ProgramStatus, (1, name), (2, sha256), (3, arguments), (4, up), (5, environment), (6, outgrown),
             (7, restarts), (20, release), (21, previous), (22, kept), (23, knows_root), (200, run),
-            (201, kind), (202, reconciles), (203, not_run));
+            (201, kind), (202, reconciles), (203, not_run), (840, withdrawn));
 KEEL_FIELDS(StreamStatus, (1, outlet), (2, issued), (3, answered), (4, checked), (5, trouble));
 KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_error));
 KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),
@@ -132,7 +132,8 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
             (352, worth_backing_up), (420, pending), (480, keys_full), (500, no_calls_since),
             (520, unstarted), (521, replaces), (560, table_pages), (600, has_paid), (601, ever_paid),
-            (602, undeclared_payer), (720, open_connections), (740, oldest_call), (760, has_fault));
+            (602, undeclared_payer), (720, open_connections), (740, oldest_call), (760, has_fault),
+            (840, restart_waits));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(RulesChange, (1, generation), (2, revision), (3, rules));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
