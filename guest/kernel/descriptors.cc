@@ -84,6 +84,14 @@ int64_t set_owner(File& file, int process) {
   return 0;
 }
 
+// Another thread may close the descriptor meanwhile, and then no close would ever free the process's lock.
+int64_t wait_for_lock(int number, File& file, uint64_t lock) {
+  const int64_t result = file.fcntl(F_SETLKW, lock);
+  if (result != 0 || find_file(number).get() == &file) return result;
+  file.descriptor_closed();
+  return -EBADF;
+}
+
 int64_t sys_fcntl(int number, int command, uint64_t argument) {
   File& file = file_at(number);
   const auto value = static_cast<int>(argument);
@@ -112,6 +120,8 @@ int64_t sys_fcntl(int number, int command, uint64_t argument) {
     case F_SETOWN_EX:
     case F_SETSIG:
       return refuse("fcntl F_SETOWN_EX or F_SETSIG", EINVAL);
+    case F_SETLKW:
+      return wait_for_lock(number, file, argument);
     default:
       return file.fcntl(command, argument);
   }

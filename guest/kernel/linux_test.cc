@@ -39,5 +39,11 @@ TEST_P(AsOnLinux, NamedSemaphoresNeedNoFolderInTheRoot) {
 
 TEST_P(AsOnLinux, AProcessCanSeeThatAnotherIsAlive) { EXPECT_EQ(expect_as_on_linux("others-status"), 0); }
 
+TEST_P(AsOnLinux, ABatchOfMessagesIsSentWhole) { EXPECT_EQ(expect_as_on_linux("batches"), 0); }
+
+TEST_P(AsOnLinux, NoLockIsLeftBehindAClosedDescriptor) {
+  EXPECT_EQ(run_in_vm("lock-of-closed", 0).console, fmt::format("waiter = {}\nnext = 0\ndone\n", -EBADF));
+}
+
 }  // namespace
 }  // namespace keel::vm

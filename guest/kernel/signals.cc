@@ -11,6 +11,7 @@
 #include "kernel/process.h"
 #include "kernel/signal_frames.h"
 #include "kernel/threads.h"
+#include "kernel/timers.h"
 
 namespace keel::kernel {
 namespace {
@@ -47,6 +48,7 @@ struct Found {
     const siginfo_t taken = *info;
     list->erase(info);
     tell_of(set_of(taken.si_signo));
+    if (taken.si_code == SI_TIMER) note_timer_signal_taken(taken);
     return taken;
   }
 };
@@ -98,16 +100,23 @@ Found next_to_take(Thread& thread) {
   }
 }
 
-// A real-time signal is queued each time, unless it is from a timer whose last one is still waiting.
+// A real-time signal is queued each time. Each timer has a place of its own, where its expiries add up.
 bool add_pending(Pending& list, const siginfo_t& info) {
   const int signal = info.si_signo;
-  const auto same = [&](const siginfo_t& other) {
-    return other.si_signo == signal &&
-           (signal < kFirstRealTime ||
-            (info.si_code == SI_TIMER && other.si_code == SI_TIMER && other.si_timerid == info.si_timerid));
-  };
-  if (std::ranges::any_of(list, same)) return true;
-  if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
+  if (info.si_code == SI_TIMER) {
+    const auto last = std::ranges::find_if(list, [&](const siginfo_t& other) {
+      return other.si_signo == signal && other.si_code == SI_TIMER && other.si_timerid == info.si_timerid;
+    });
+    if (last != list.end()) {
+      const int64_t missed = int64_t{last->si_overrun} + 1 + info.si_overrun;
+      last->si_overrun = static_cast<int>(std::min<int64_t>(missed, INT32_MAX));
+      return true;
+    }
+  } else if (signal < kFirstRealTime) {
+    if (std::ranges::count(list, signal, &siginfo_t::si_signo) > 0) return true;
+  } else if (list.size() >= kMostQueued) {
+    return false;
+  }
   list.push_back(info);
   signal_sent.wake();
   return true;
@@ -301,6 +310,29 @@ int64_t sys_rt_sigreturn() {
   return static_cast<int64_t>(thread.turn.registers.rax);
 }
 
+// A siginfo_t is a union, whose member follows from the code and the signal.
+signalfd_siginfo record_of(const siginfo_t& info) {
+  signalfd_siginfo record{.ssi_signo = static_cast<uint32_t>(info.si_signo),
+                          .ssi_errno = info.si_errno,
+                          .ssi_code = info.si_code};
+  if (info.si_code == SI_TIMER) {
+    record.ssi_tid = info.si_timerid;
+    record.ssi_overrun = info.si_overrun;
+  } else {
+    record.ssi_pid = info.si_pid;
+    record.ssi_uid = info.si_uid;
+  }
+  if (info.si_code < 0) {
+    record.ssi_int = info.si_value.sival_int;
+    record.ssi_ptr = as_word(info.si_value.sival_ptr);
+  } else if (info.si_signo == SIGCHLD && info.si_code != SI_USER) {
+    record.ssi_status = info.si_status;
+    record.ssi_utime = info.si_utime;
+    record.ssi_stime = info.si_stime;
+  }
+  return record;
+}
+
 class SignalFile final : public File {
  public:
   explicit SignalFile(int flags) : File(O_RDWR | flags) {
@@ -313,13 +345,7 @@ class SignalFile final : public File {
     size_t done = 0;
     for (Found found;
          out.size() - done >= sizeof(signalfd_siginfo) && (found = find_pending(current_thread(), wanted));) {
-      const siginfo_t info = found.take();
-      const signalfd_siginfo record{
-          .ssi_signo = static_cast<uint32_t>(info.si_signo),
-          .ssi_code = info.si_code,
-          .ssi_pid = info.si_code == SI_TIMER ? 0U : static_cast<uint32_t>(info.si_pid),
-          .ssi_int = info.si_value.sival_int,
-          .ssi_ptr = as_word(info.si_value.sival_ptr)};
+      const signalfd_siginfo record = record_of(found.take());
       std::memcpy(&out[done], &record, sizeof record);
       done += sizeof record;
     }

@@ -16,5 +16,9 @@ TEST_P(Signals, AKilledProcessUsesUpNoWake) {
   EXPECT_EQ(run_in_vm("killed-waiter", 0).console, "status = 9\nstatus = 0\ndone\n");
 }
 
+TEST_P(Signals, ATimerLosesNeitherItsSignalNorAPeriod) { EXPECT_EQ(expect_as_on_linux("timer-signals"), 0); }
+
+TEST_P(Signals, ASignalFileSaysHowAChildEnded) { EXPECT_EQ(expect_as_on_linux("childs-signal"), 0); }
+
 }  // namespace
 }  // namespace keel::vm

@@ -78,7 +78,7 @@ bool try_call(Thread& thread) {
   thread.in_call = false;
   stop_watching(thread);
   thread.call.deadline.reset();
-  thread.call.done = 0;
+  thread.call.done = thread.call.messages = 0;
   thread.call.files.clear();
   return thread.state == Thread::State::ready;
 }

@@ -14,6 +14,7 @@ namespace keel::kernel {
 struct CallProgress {
   std::optional<int64_t> deadline;  // On the call's own clock, if that counts standstills.
   size_t done = 0;                  // For the handler's own use, such as the bytes written so far.
+  size_t messages = 0;              // Those that sendmmsg has sent. `done` is of the next.
   // As in Linux, a call keeps its file although another thread closes the descriptor.
   std::vector<std::pair<int, std::shared_ptr<File>>> files;
 };

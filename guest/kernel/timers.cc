@@ -76,13 +76,13 @@ class SignalTimer {
       : timer(clock, [this](int64_t count) { expire(count); }), id_(id), event_(event) {}
 
   IntervalTimer timer;
-  int overruns = 0;
+  int overruns = 0;  // Of its last signal that the program has taken.
 
  private:
   void expire(int64_t count) {
     siginfo_t info = signal_info(event_.sigev_signo, SI_TIMER);
     info.si_timerid = id_;
-    info.si_overrun = overruns = static_cast<int>(std::min<int64_t>(count - 1, INT32_MAX));
+    info.si_overrun = static_cast<int>(std::min<int64_t>(count - 1, INT32_MAX));
     info.si_value = event_.sigev_value;
     if (event_.sigev_notify == SIGEV_THREAD_ID) {
       if (Thread* thread = find_thread(event_._sigev_un._tid)) send_signal(info, *thread);
@@ -103,6 +103,7 @@ struct ProcessTimers {
                         send_signal(signal_info(SIGALRM, SI_KERNEL), process);
                       }};
   std::map<int, SignalTimer> created;
+  int last_id = -1;  // Not the lowest free one, since a deleted timer's signal may still be pending.
 };
 
 namespace {
@@ -148,7 +149,9 @@ SignalTimer& signal_timer(int id) {
 
 int64_t sys_timer_create(clockid_t clock, User<sigevent> given, User<int> out) {
   check_clock(clock);
-  const int id = timers().created.empty() ? 0 : timers().created.rbegin()->first + 1;
+  int& id = timers().last_id;
+  do id = id == INT32_MAX ? 0 : id + 1;
+  while (timers().created.contains(id));
   const sigevent event = given.read_if_given().value_or(sigevent{{id}, SIGALRM, SIGEV_SIGNAL});
   if ((event.sigev_notify != SIGEV_NONE && !is_signal(event.sigev_signo)) ||
       (event.sigev_notify == SIGEV_THREAD_ID && find_thread(event._sigev_un._tid) == nullptr)) {
@@ -161,6 +164,7 @@ int64_t sys_timer_create(clockid_t clock, User<sigevent> given, User<int> out) {
 
 int64_t sys_timer_settime(int id, int flags, User<itimerspec> setting, User<itimerspec> old) {
   old.write_if_given(signal_timer(id).timer.set(setting.read(), flags));
+  signal_timer(id).overruns = 0;
   return 0;
 }
 
@@ -229,6 +233,12 @@ const Calls kCalls{
 };
 
 }  // namespace
+
+void note_timer_signal_taken(const siginfo_t& info) {
+  if (!current_process().timers) return;
+  const auto found = timers().created.find(info.si_timerid);
+  if (found != timers().created.end()) found->second.overruns = info.si_overrun;
+}
 
 void delete_created_timers() {
   if (current_process().timers) timers().created.clear();

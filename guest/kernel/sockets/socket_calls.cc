@@ -298,15 +298,37 @@ int64_t sys_sendmsg(int descriptor, User<msghdr> given, int flags) {
               as_word(message.msg_name), message.msg_namelen);
 }
 
-// glibc sends a name's two queries with this. Like Linux, it may send fewer messages than it is given.
-int64_t sys_sendmmsg(int descriptor, User<mmsghdr> messages, unsigned count, int flags) {
-  if (count == 0) return 0;
-  const User<unsigned> sent{messages.address + offsetof(mmsghdr, msg_len)};
-  sent.write(0);
-  const int64_t result = sys_sendmsg(descriptor, {messages.address}, flags);
+// Sends one message of sendmmsg, notes its length, and counts it. Gives 1 if all of it went, and 0 if a part.
+int64_t send_next(int descriptor, User<mmsghdr> messages, int flags) try {
+  CallProgress& call = current_call();
+  const User<mmsghdr> given = messages[call.messages];
+  const msghdr message = given.read().msg_hdr;
+  size_t whole = 0;
+  for (const iovec& buffer : read_vectors({as_word(message.msg_iov)}, message.msg_iovlen))
+    whole += buffer.iov_len;
+  const User<unsigned> length{given.address + offsetof(mmsghdr, msg_len)};
+  writable(length.address, sizeof(unsigned));  // Nothing may fail once the bytes have gone.
+  const int64_t result = sys_sendmsg(descriptor, {given.address}, flags);
   if (result < 0) return result;
-  sent.write(result);
-  return 1;
+  length.write(result);
+  ++call.messages;
+  call.done = 0;
+  call.deadline.reset();
+  return std::cmp_equal(result, whole) ? 1 : 0;
+} catch (const Failure& failure) {
+  return -failure.error;
+} catch (const std::bad_alloc&) {
+  return -ENOMEM;
+}
+
+// As in Linux, an error is reported only if no message was sent, and a message that is cut is the last.
+int64_t sys_sendmmsg(int descriptor, User<mmsghdr> messages, unsigned count, int flags) {
+  socket_at(descriptor);
+  const size_t& sent = current_call().messages;
+  int64_t result = 1;
+  while (result == 1 && sent < std::min<size_t>(count, UIO_MAXIOV))
+    result = send_next(descriptor, messages, flags);
+  return result == kBlocked || (result < 0 && sent == 0) ? result : static_cast<int64_t>(sent);
 }
 
 int64_t sys_recvmsg(int descriptor, User<msghdr> given, int flags) {

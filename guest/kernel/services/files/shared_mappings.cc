@@ -19,6 +19,7 @@ struct Mapping {
   std::vector<uint32_t> blocks;  // While it is writable: the block of each page that the file reaches.
 
   bool is_writable() const { return (protection & PROT_WRITE) != 0; }
+  bool meets(uint64_t start, size_t bytes) const { return address < start + bytes && start < address + size; }
 };
 
 std::list<Mapping> mappings;
@@ -161,6 +162,16 @@ void store(const Mapping& mapping, uint64_t first = 0, uint64_t end = files::kLa
   }
 }
 
+// Keel does not see the stores themselves, so each mapping that could have had one counts as written.
+void touch(const Mapping& mapping) {
+  if (mapping.is_writable()) change([&] { volume().touch(mapping.inode); });
+}
+
+void end_writing(const Mapping& mapping) {
+  store(mapping);
+  touch(mapping);
+}
+
 // Calls `visit` with the offsets between which the file reaches pages whose blocks are not yet known.
 template <class Visit>
 void with_unknown_part(const Mapping& mapping, Visit visit) {
@@ -184,7 +195,6 @@ void give_blocks(std::span<Mapping* const> writers) {
   make_room_for_mirrors();
 }
 
-// Keel does not see the stores themselves, so the files count as written from now on.
 void begin_writing(std::span<Mapping* const> writers) {
   for (Mapping* mapping : writers) mapping->blocks.clear();
   change([&] {
@@ -198,7 +208,7 @@ void begin_writing(std::span<Mapping* const> writers) {
 template <class Call>
 int64_t replace(const std::vector<Mapping*>& within, Call call) {
   if (within.empty()) return call();
-  for (const Mapping* mapping : within) store(*mapping);
+  for (const Mapping* mapping : within) end_writing(*mapping);
   std::list<Mapping> ended;
   for (auto next = mappings.begin(); next != mappings.end();) {
     const auto mapping = next++;
@@ -266,7 +276,7 @@ int64_t protect_live(uint64_t address, size_t size, int protection) {
   std::vector<Mapping*> writers;
   for (Mapping* mapping : within) {
     if ((protection & PROT_WRITE) == 0) {
-      store(*mapping);
+      end_writing(*mapping);
     } else if (!mapping->may_write) {
       return -EACCES;
     } else if (would_drift(mapping->inode, mapping->offset, mapping->size, true, std::array{mapping})) {
@@ -310,6 +320,18 @@ std::optional<uint64_t> find_shared_file(files::Inode file, uint64_t offset, siz
     if (count == size && mapping.protection == protection) found = address;
   });
   return found;
+}
+
+bool is_mapped_at(files::Inode file, std::span<const char> memory) {
+  return std::ranges::any_of(mappings, [&](const Mapping& mapping) {
+    return mapping.inode == file && mapping.meets(as_word(memory.data()), memory.size());
+  });
+}
+
+void touch_mapped(uint64_t address, size_t size) {
+  for (const Mapping& mapping : mappings) {
+    if (mapping.meets(address, size)) touch(mapping);
+  }
 }
 
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes) {

@@ -18,6 +18,11 @@ void for_each_shared_file(vm::PageRun run, const std::function<void(vm::PageRun)
 // The address of these bytes, if one shared mapping has them all.
 std::optional<uint64_t> find_shared_file(files::Inode file, uint64_t offset, size_t size, int protection);
 
+// Whether a shared mapping of the file has any of this memory.
+bool is_mapped_at(files::Inode file, std::span<const char> memory);
+// For msync: the files that the program can write to at these addresses count as written now.
+void touch_mapped(uint64_t address, size_t size);
+
 // Lays what writable mappings hold over bytes that were read from the disk.
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes);
 // Throws Failure unless there is memory for `write_mapped` to do its part.

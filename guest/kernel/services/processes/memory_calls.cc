@@ -159,9 +159,11 @@ int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int d
   const bool writes = (flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0;
   if (!file.can_read() || (writes && !file.can_write())) return -EACCES;
   if (!S_ISREG(file.status().st_mode)) return -ENODEV;
+  ProcessMemory::Sources mapped{{{}, file.inode, offset, find_file(descriptor)}};
   int64_t result = 0;
   try {
     result = map_pages(address, size, protection, flags, &file, offset);
+    if (result >= 0) current_memory().keep_open(std::move(mapped), run_of(result, size));
   } catch (const Failure& failure) {
     result = -failure.error;
   }
@@ -262,10 +264,19 @@ int64_t sys_mremap(uint64_t address, size_t size, size_t new_size, int flags, ui
   if (is_contested(old) || is_contested(replaced)) return remap_contested(address, size, new_size, flags);
   memory.bring_in(address_of(old.first), old.bytes(), PROT_READ);
   for (const PageRun run : {old, replaced}) memory.prepare_to_forget(run);
+  ProcessMemory::Sources mapped = memory.open_at(old.first);
   const int64_t start = remap_live(address, size, new_size, flags, target);
   if (start < 0) return start;
   note_replaced(old, start);
-  return note_replaced(run_of(start, new_size), start);
+  note_replaced(run_of(start, new_size), start);
+  memory.keep_open(std::move(mapped), run_of(start, new_size));
+  return start;
+}
+
+int64_t sys_msync(uint64_t address, size_t size, int flags) {
+  const int64_t result = forward(SYS_msync, address, size, flags);
+  if (result == 0) touch_mapped(address, size);
+  return result;
 }
 
 int64_t sys_brk(uint64_t end) {
@@ -285,6 +296,7 @@ const FileCalls kCalls{
     {SYS_mmap, handler<sys_mmap>},         {SYS_munmap, handler<sys_munmap>},
     {SYS_mprotect, handler<sys_mprotect>}, {SYS_madvise, handler<sys_madvise>},
     {SYS_mremap, handler<sys_mremap>},     {SYS_brk, handler<sys_brk>},
+    {SYS_msync, handler<sys_msync>},
 };
 
 }  // namespace

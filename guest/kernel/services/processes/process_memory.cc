@@ -69,6 +69,25 @@ void unmap_unless_permanent(PageRun run) {
   }
 }
 
+// After this no source goes on at both sides of the run.
+void split_around(ProcessMemory::Sources& sources, PageRun run) {
+  for (ProcessMemory::Source& source : sources) {
+    if (source.pages.first >= run.first || source.pages.end <= run.end) continue;
+    ProcessMemory::Source& rest = sources.emplace_front(source);
+    rest.offset += address_of(run.end - std::exchange(rest.pages.first, run.end));
+    source.pages.end = run.end;
+  }
+}
+
+void cut_out(ProcessMemory::Sources& sources, PageRun run) {
+  sources.remove_if([run](const ProcessMemory::Source& source) { return run.contains(source.pages); });
+  for (ProcessMemory::Source& source : sources) {
+    if (run.contains(source.pages.end - 1)) source.pages.end = run.first;
+    if (run.contains(source.pages.first))
+      source.offset += address_of(run.end - std::exchange(source.pages.first, run.end));
+  }
+}
+
 }  // namespace
 
 void start_paging() { call_runner(KernelCall::start_paging); }
@@ -122,6 +141,7 @@ std::shared_ptr<Memory> ProcessMemory::fork() {
     child->kinds_ = kinds_;
     child->saved_ = saved_;
     child->add(sources_);
+    child->mapped_ = Sources(mapped_);
     pages_split_ = 0;
     regions_at_fork_ = child->regions_at_fork_ = kinds_.value().mapped_regions();
     show({0, vm::kEndOfPages});
@@ -224,22 +244,25 @@ void ProcessMemory::set(PageRun run, uint32_t kind) {
 }
 
 void ProcessMemory::prepare_to_forget(PageRun run) {
-  for (Source& source : sources_) {
-    if (source.pages.first >= run.first || source.pages.end <= run.end) continue;
-    sources_.push_front(
-        {{run.end, source.pages.end}, source.file, source.offset + address_of(run.end - source.pages.first)});
-    source.pages.end = run.end;
-  }
+  split_around(sources_, run);
+  split_around(mapped_, run);
 }
 
 void ProcessMemory::forget(PageRun run) {
   saved_.erase(saved_.lower_bound(run.first), saved_.lower_bound(run.end));
-  sources_.remove_if([run](const Source& source) { return run.contains(source.pages); });
-  for (Source& source : sources_) {
-    if (run.contains(source.pages.end - 1)) source.pages.end = run.first;
-    if (run.contains(source.pages.first))
-      source.offset += address_of(run.end - std::exchange(source.pages.first, run.end));
-  }
+  cut_out(sources_, run);
+  cut_out(mapped_, run);
+}
+
+void ProcessMemory::keep_open(Sources mapped, PageRun run) {
+  for (Source& source : mapped) source.pages = run;
+  mapped_.splice(mapped_.end(), mapped);
+}
+
+ProcessMemory::Sources ProcessMemory::open_at(uint32_t page) const {
+  const auto found =
+      std::ranges::find_if(mapped_, [page](const Source& one) { return one.pages.contains(page); });
+  return found == mapped_.end() ? Sources() : Sources{*found};
 }
 
 void ProcessMemory::read_source(uint32_t page, files::Block& out) const {

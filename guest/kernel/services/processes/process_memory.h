@@ -12,6 +12,7 @@
 
 #include <list>
 
+#include "kernel/file.h"
 #include "kernel/processes.h"
 #include "kernel/services/files/mount.h"
 #include "kernel/services/processes/page_kinds.h"
@@ -30,6 +31,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
     vm::PageRun pages;
     Held file;
     uint64_t offset;
+    FilePointer opened;
   };
   using Sources = std::list<Source>;
 
@@ -63,6 +65,9 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   void prepare_to_forget(vm::PageRun run);
   void forget(vm::PageRun run);
   void add(Sources sources) { sources_.splice(sources_.end(), sources); }
+  // As in Linux, a mapping keeps its open file, and so that file's locks, until its pages are forgotten.
+  void keep_open(Sources mapped, vm::PageRun run);
+  Sources open_at(uint32_t page) const;  // One, or none.
 
   // Has every memory copy what it still needs of a file that is about to change. Throws ENOMEM.
   static void stop_using(files::Inode file);
@@ -91,6 +96,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   PageKinds disturbed_;  // Where the address space may show something else than this memory should.
   std::map<uint32_t, PagePointer> saved_;
   Sources sources_;
+  Sources mapped_;          // Only these have `opened`.
   size_t pages_split_ = 0;  // Since the last fork.
   size_t regions_at_fork_ = 0;
 };
