@@ -37,9 +37,9 @@ class Tunnel:
 
 @contextmanager
 def tunnel(cluster: Cluster, vm: str, *ports: int, reverse: Sequence[str] = (),
-           profile: Path | None = None) -> Iterator[Tunnel]:
+           profile: Path | None = None, build: Path = BUILD) -> Iterator[Tunnel]:
     """Such as tunnel(cluster, "cache", 6379), or with reverse=["bank.example:443=127.0.0.1:8443"]."""
-    command = ["setpriv", "--pdeathsig", "KILL", str(BUILD / "bin/keel"), "--json", "--profile",
+    command = ["setpriv", "--pdeathsig", "KILL", str(build / "bin/keel"), "--json", "--profile",
                str(profile or cluster.profile), "connect", vm, *(f"0:{port}" for port in ports),
                *(f"--reverse={each}" for each in reverse)]
     with subprocess.Popen(command, text=True, stdout=subprocess.PIPE) as process:
@@ -126,12 +126,16 @@ def redis_root(folder: Path) -> Path:
     return folder
 
 
+def await_redis(cluster: Cluster, name: str) -> None:
+    wait_for(lambda: b"Ready to accept" in cluster.call("GET", f"/v1/vms/{name}/console").body, "Redis")
+
+
 def create_redis(cluster: Cluster, name: str, folder: Path, *options: object,
                  settings: Sequence[str] = ()) -> Json:
     """`options` are for `keel vm create`, and `settings` for Redis. It returns once Redis listens."""
     cluster.keel("vm", "create", name, "--root", redis_root(folder), "--program", REDIS, "--memory", 256,
                  "--up-after", 0, *options, "--", *settings)
-    wait_for(lambda: b"Ready to accept" in cluster.call("GET", f"/v1/vms/{name}/console").body, "Redis")
+    await_redis(cluster, name)
     return cluster.wait_until_protected(name)
 
 

@@ -1,4 +1,4 @@
-"""Clusters of the last release, and those that a past has left (stored.py)."""
+"""Clusters of an earlier release, and those that a past has left (stored.py)."""
 
 from contextlib import contextmanager
 
@@ -6,7 +6,7 @@ import pytest
 
 from harness import BUILD, wait_for
 from upgrade.servers import Site, erase_data, released_build, write_folders
-from upgrade.stored import LAST_RELEASE
+from upgrade.stored import OLDEST_ROLLING
 
 
 @contextmanager
@@ -21,8 +21,8 @@ def opened(directory, build):
 
 @pytest.fixture
 def site(tmp_path, request):
-    """A running cluster of the last release, or of the one that is given."""
-    released = released_build(getattr(request, "param", LAST_RELEASE))
+    """A running cluster of the release that is given, or else of the oldest that upgrades host by host."""
+    released = released_build(getattr(request, "param", OLDEST_ROLLING))
     write_folders(released / "bin/keel", tmp_path / "prod")
     with opened(tmp_path / "prod", released) as site:
         site.start_all()

@@ -1,8 +1,8 @@
 """What earlier releases have left, for the tests that go on from it.
 
-A *past* is a function that uses a release's programs, and the folder that it leaves. The last release runs
-its pasts each time. Those of the others come from the archive, so a change to one of these functions has no
-effect until scripts/make-stored-data has run.
+A *past* is a function that uses a release's programs, and the folder that it leaves. The releases that
+upgrade one host at a time run their pasts each time. Those of the others come from the archive, so a change
+to one of these functions has no effect until scripts/make-stored-data has run.
 """
 
 import fcntl
@@ -23,7 +23,9 @@ from upgrade import archive
 from upgrade.servers import HOSTS, Site, init_disks, init_folders, released_build
 
 ROOT = Path(__file__).parents[2]
-LAST_RELEASE = "0.6.0"
+LEVELS = {"0.6.0": 8, "0.7.0": 9}  # Of the releases that upgrade one host at a time.
+OLDEST_ROLLING = min(LEVELS)
+from_each_rolling = pytest.mark.parametrize("site", LEVELS, indirect=True)
 # With this, every release is built and run, and each past is kept there instead of in the archive.
 FRESH = Path(os.environ["KEEL_FRESH_PASTS"]) if "KEEL_FRESH_PASTS" in os.environ else None
 on_demand = pytest.mark.skipif(not FRESH, reason="runs an earlier release: see scripts/make-stored-data")
@@ -33,7 +35,7 @@ def fetch(name: str, release: str, make: Callable[[Path, Path], object], to: Pat
     """Fills `to` with what make(the release's build, a folder) leaves."""
     name = f"{release}-{name}"
     to.mkdir(exist_ok=True)
-    if release == LAST_RELEASE:
+    if release in LEVELS:
         make(released_build(release), to)
         return to
     if not FRESH:

@@ -8,7 +8,7 @@ from harness import BUILD
 from harness.cluster import flags, run
 from test_backups import objects, pay_and_back_up
 from upgrade.servers import HOSTS
-from upgrade.stored import after, guest
+from upgrade.stored import after, from_each_rolling, guest
 
 
 def store_in(folder):
@@ -49,7 +49,7 @@ def backed_up(site, folder):
     return [pay_and_back_up(site.cluster, "teller", number) for number in (1, 2)]
 
 
-@after(backed_up, "0.5.0", "0.6.0")
+@after(backed_up, "0.5.0", "0.6.0", "0.7.0")
 def test_this_build_goes_on_from_a_releases_objects_and_restores_them(crashed, tmp_path):
     c, store = crashed.cluster, store_in(tmp_path)
     crashed.configure(backup_table(tmp_path))
@@ -68,6 +68,7 @@ def test_this_build_goes_on_from_a_releases_objects_and_restores_them(crashed, t
         assert c.vm(f"teller-{paid}")["swaps_issued"] == paid
 
 
+@from_each_rolling
 def test_hosts_of_both_releases_go_on_from_each_others_objects_and_both_can_read_them(site, tmp_path):
     c, released, store, numbers = site.cluster, site.build, store_in(tmp_path), itertools.count(1)
     start_backups(site, tmp_path)

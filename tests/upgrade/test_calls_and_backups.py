@@ -13,7 +13,7 @@ from test_gateway import ask
 from test_owed_swaps import owed
 from upgrade import veteran
 from upgrade.servers import H1, H2, H3, H4, PLACES
-from upgrade.stored import after, guest
+from upgrade.stored import LEVELS, after, from_each_rolling, guest
 from upgrade.test_backup_chains import start_backups, store_in
 from upgrade.test_rolling import Operator, level
 from upgrade.veteran import KEYED, Veteran, place
@@ -71,8 +71,8 @@ def paying(c, bank):
 
 
 class Checks:
-    def __init__(self, site, bank, debt):
-        self.c, self.bank, self.debt = site.cluster, bank, debt
+    def __init__(self, site, bank, debt, old_level):
+        self.c, self.bank, self.debt, self.level = site.cluster, bank, debt, old_level
         self.settled = len(bank.arrivals["/v1/settled"])
         await_backups(self.c, "teller", "debtor")
         self.before_load = datetime.now(timezone.utc).isoformat()
@@ -90,7 +90,7 @@ class Checks:
         self.nothing_is_forgotten()
 
     def raise_and_fail_over(self, operator):
-        assert level(self.c) == 8
+        assert level(self.c) == self.level
         self.nothing_is_forgotten()
         assert self.c.keel("host", "raise-level")["level"] == 10
         self.move_all(H3)
@@ -119,13 +119,13 @@ def calls_and_keys(site, folder):
     return debt
 
 
-@after(calls_and_keys, "0.5.0")
-def test_calls_keys_and_backups_outlast_a_lift(crashed, tmp_path):
+@after(calls_and_keys, "0.5.0", "0.7.0")
+def test_calls_keys_and_backups_outlast_a_lift(crashed, past, tmp_path):
     site, c, operator = crashed, crashed.cluster, Operator(crashed)
     with Receiver(c, tmp_path) as bank:
         start_backups(site, tmp_path, outlets(bank))
         site.start_all()
-        checks = Checks(site, bank, site.notes)
+        checks = Checks(site, bank, site.notes, LEVELS.get(past.release, 8))
         with Teller(c, "teller") as teller, paying(c, bank):
             operator.clients = {"teller": teller}
             checks.move_all(H1)
@@ -137,6 +137,7 @@ def test_calls_keys_and_backups_outlast_a_lift(crashed, tmp_path):
     checks.backups_have(store_in(tmp_path), teller)
 
 
+@from_each_rolling
 def test_calls_keys_and_backups_outlast_a_rolling_upgrade(site, tmp_path):
     c, operator, mended = site.cluster, Operator(site), threading.Event()
     with Receiver(c, tmp_path) as bank:
@@ -144,7 +145,7 @@ def test_calls_keys_and_backups_outlast_a_rolling_upgrade(site, tmp_path):
         debt = leave_a_debt(site, tmp_path, bank, broken)
         take_first_orders(site, tmp_path)
         start_backups(site, tmp_path, outlets(bank))
-        checks = Checks(site, bank, debt)
+        checks = Checks(site, bank, debt, level(c))
         with Teller(c, "teller") as teller, paying(c, bank):
             operator.clients = {"teller": teller}
             operator.install(H1, BUILD)

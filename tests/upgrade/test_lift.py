@@ -9,7 +9,7 @@ from declarations import BETWEEN_REQUESTS
 from harness import BUILD, CommandFailed, Teller, wait_for
 from upgrade.customers import CLIENTS, Customers
 from upgrade.servers import H1, H2, H3, H4, PLACES, released_build
-from upgrade.stored import LAST_RELEASE, after, guest, released_client
+from upgrade.stored import OLDEST_ROLLING, after, guest, released_client
 from upgrade.test_rolling import (THIS_TREE, Operator, Payroll, check_books, level, old_kernels,
                                   refusals)
 
@@ -109,7 +109,7 @@ def test_a_crashed_business_goes_on_under_load(crashed, past, tmp_path):
 @after(business, "0.5.0")
 def test_a_host_waits_beside_older_ones_until_they_raise_the_level(crashed, tmp_path):
     site, c = crashed, crashed.cluster
-    site.build = old = released_build(LAST_RELEASE)
+    site.build = old = released_build(OLDEST_ROLLING)
     site.start_all()
     with ExitStack() as load:
         business = Business(site, tmp_path, load)

@@ -8,7 +8,7 @@ from harness import CommandFailed, wait_for
 from test_logs import following, lines
 from test_root_growth import check_disk
 from upgrade.servers import H1, PLACES, released_build
-from upgrade.stored import LAST_RELEASE, Past, after, guest, upgrade_together
+from upgrade.stored import OLDEST_ROLLING, Past, after, guest, upgrade_together
 
 
 def refusal(cluster, *arguments):
@@ -72,10 +72,10 @@ def roots(site, folder, *releases):
 
 def lift(site, folder, roots_of_last_release):
     if roots_of_last_release:
-        site.build = released_build(LAST_RELEASE)
+        site.build = released_build(OLDEST_ROLLING)
         site.start_all()
         site.cluster.wait_until_protected("vm", timeout=120)
-        lay_roots(site, folder, [LAST_RELEASE] * roots_of_last_release)
+        lay_roots(site, folder, [OLDEST_ROLLING] * roots_of_last_release)
         upgrade_together(site)
     else:
         site.start_all()
@@ -86,7 +86,7 @@ def lift(site, folder, roots_of_last_release):
 def after_roots(*cases):
     """Each is the release that made the VM, and those that laid further roots."""
     def split(first, *later):
-        stored = tuple(release for release in later if release != LAST_RELEASE)
+        stored = tuple(release for release in later if release != OLDEST_ROLLING)
         return Past(roots, first, stored), len(later) - len(stored)
     return pytest.mark.parametrize("past, later", [split(*case) for case in cases], ids=map("-".join, cases))
 

@@ -17,7 +17,7 @@ from test_languages import GO
 from upgrade.customers import ACCOUNTS, Customers
 from upgrade.first_release import applied_keys
 from upgrade.servers import H1, H2, H3, H4, HOSTS, PLACES
-from upgrade.stored import on_demand
+from upgrade.stored import from_each_rolling, on_demand
 
 THIS_TREE = Path(__file__).parents[2]
 WITH_LEDGER = ("--http", 8080, "--env", "JOURNAL=/journal", "--disk", 256, "--up-after", 60)
@@ -186,8 +186,9 @@ def level(cluster):
     return cluster.keel("status")["versions"]["level"]
 
 
-def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots, tmp_path):
-    cluster, old = site.cluster, site.build
+@from_each_rolling
+def test_a_release_is_upgraded_one_host_at_a_time_under_load(site, roots, tmp_path):
+    cluster, old, old_level = site.cluster, site.build, level(site.cluster)
     with ExitStack() as load:
         business = Business(site, roots, tmp_path, load)
         operator = business.operator
@@ -229,7 +230,7 @@ def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots,
         operator.crash(H1)
         operator.install(H1, BUILD)
 
-        assert level(cluster) == 8
+        assert level(cluster) == old_level
         assert cluster.keel("host", "raise-level")["level"] == 10
         operator.install(H1, BUILD)
         operator.move_all(H3)
