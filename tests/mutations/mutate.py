@@ -18,6 +18,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 RECORD = HERE / "caught-by.txt"
+OF_PROMISES = HERE / "promises.txt"
 SOURCES = ["src", "lab"]
 SIMULATOR = "bin/keel-sim"
 SCENARIOS = "test/sim_test"
@@ -44,6 +45,10 @@ def scenarios(names: str, shard: int = 0, shards: int = 1) -> Command:
             SCENARIOS, f"--gtest_filter={names}", "--gtest_fail_fast"]
 
 
+def only(check: str) -> Command:
+    return seeds(int(check), 1) if check.isdigit() else scenarios(check)
+
+
 class Checks:
     """The seeds and the scenarios, in an order that finds a failure soon."""
 
@@ -62,15 +67,16 @@ class Checks:
                        [scenarios(":".join(slow[shard::SHARDS])) for shard in range(SHARDS)], late]
 
     def first_failure(self, folder: Path, last_catch: str | None = None) -> Failure | None:
-        likeliest = []
-        if last_catch:
-            likeliest = [seeds(int(last_catch), 1) if last_catch.isdigit() else scenarios(last_catch)]
-        for commands in [likeliest, *self.rounds]:
-            runs = [self.pool.submit(self.run, command, folder) for command in commands]
-            if failure := next(filter(None, (run.result() for run in runs)), None):
-                wait([run for run in runs if not run.cancel()])
+        for commands in [[only(last_catch)] if last_catch else [], *self.rounds]:
+            if failure := self.first_among(commands, folder):
                 return failure
         return None
+
+    def first_among(self, commands: list[Command], folder: Path) -> Failure | None:
+        runs = [self.pool.submit(self.run, command, folder) for command in commands]
+        failure = next(filter(None, (run.result() for run in runs)), None)
+        wait([run for run in runs if not run.cancel()])
+        return failure
 
     def run(self, command: Command, folder: Path) -> Failure | None:
         ran = subprocess.run(command, cwd=folder, capture_output=True, text=True, errors="replace")
@@ -150,26 +156,38 @@ class Workshop:
         return failure
 
 
+def report_unpatched(failure: Failure) -> int:
+    print(f"The source fails with no patch: {failure.text}", file=sys.stderr)
+    return 2
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/mutations/run")
     parser.add_argument("--build", type=Path, required=True)
     parser.add_argument("--jobs", type=int, required=True)
     parser.add_argument("--record", action="store_true")
+    parser.add_argument("--promises", action="store_true")
+    parser.add_argument("--quick", action="store_true")
     parser.add_argument("names", nargs="*")
     options = parser.parse_args()
     known = sorted(patch.stem for patch in HERE.glob("*.patch"))
     names = options.names or known
+    if options.promises:
+        names = re.findall(r"^[\w-]+$", OF_PROMISES.read_text(), re.MULTILINE)
     if unknown := set(names).difference(known):
         parser.error(f"there is no mutation {min(unknown)}")
     caught_by = dict(line.split() for line in RECORD.read_text().splitlines())
 
     workshop = Workshop(options.build, options.jobs)
-    if failure := workshop.checks.first_failure(options.build):
-        print(f"The source fails with no patch: {failure.text}", file=sys.stderr)
-        return 2
-    workshop.checks.put_quickest_first()
+    if not options.quick:
+        if failure := workshop.checks.first_failure(options.build):
+            return report_unpatched(failure)
+        workshop.checks.put_quickest_first()
     with ThreadPoolExecutor(options.jobs) as mutants:
         failures = list(mutants.map(lambda name: workshop.catch(name, caught_by.get(name)), names))
+    catches = [only(check) for check in {failure.check for failure in failures if failure}]
+    if options.quick and (failure := workshop.checks.first_among(catches, options.build)):
+        return report_unpatched(failure)
     if options.record:
         caught_by |= {name: failure.check for name, failure in zip(names, failures) if failure}
         RECORD.write_text("".join(f"{name} {caught_by[name]}\n" for name in known if name in caught_by))

@@ -415,9 +415,13 @@ TEST_F(Lives, ACloneAcrossAPartitionHasNoVote) {
   expect_resumes_with(confirmed);
 }
 
+// Whether the claim is answered. Its answer brings the members' lives, which must otherwise be read.
+class OlderLife : public Lives, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, OlderLife, testing::Bool());
+
 // A commits with the clone. C and the original, which knows of no newer life, are then a majority of trusted
 // ones.
-TEST_F(Lives, AClaimantDoesNotCountAnOlderLife) {
+TEST_P(OlderLife, IsNotCountedByAClaimant) {
   world.leases.cut_off.insert(B.name);
   drop(touching(A) & (touching(B) | touching(C)));
   const auto stalled = drop(touching(B) & touching(C));
@@ -425,9 +429,17 @@ TEST_F(Lives, AClaimantDoesNotCountAnOlderLife) {
   world.leases.cut_off.insert(A.name);
   ASSERT_EQ(await(EventKind::cleared), &clone);
   const Request& confirmed = confirm(A);
+  if (!GetParam()) {
+    world.leases.rule = [this](const HostId& host, const Entry& proposed) {
+      if (host != C.name || proposed.key != vm_key("vm") || generation() > 1) return Fate::pass;
+      world.sim.after(0ns, [this] { world.leases.release(); });
+      return Fate::hold;
+    };
+  }
   A.lose_power();
   lift(stalled);
   EXPECT_FALSE(answered(settle({&C}), 20s));
+  EXPECT_GT(generation(), 1);
   world.heal();
   expect_resumes_with(confirmed);
 }

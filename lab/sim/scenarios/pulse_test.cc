@@ -59,9 +59,15 @@ TEST_F(Pulse, ASupervisorsWordIsOfOneLifeOnly) {
   ASSERT_TRUE(world.poll_until([&] { return running_on() == &A && world.fully_protected(vm()); }, kPromised));
   wait(2s);
   const uint64_t before = generation();
+  const size_t suspected = count(EventKind::suspected);
   lift(words);
   wait(kPromised);
   EXPECT_EQ(generation(), before);
+  EXPECT_EQ(count(EventKind::suspected), suspected);
+  // A life that was taken for ended would have no short lease any more.
+  wait(world.setup.leases.proving);
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&D}), kAfterCrash));
 }
 
 TEST_F(Pulse, ABusyDaemonKeepsItsVms) {
@@ -128,12 +134,17 @@ TEST_F(Pulse, TheWordOfAHolderThatNeverRanEndsNoEarlierLease) {
   EXPECT_TRUE(answered(settle({&C}), kPromised));
 }
 
-TEST_F(Pulse, ARestartedReplicaAssumesTheLongestLease) {
+// Whether the evidence in RAM tells what the earlier life had granted. That of 0.6.0 does not.
+class RestartedReplica : public Pulse, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestartedReplica, testing::Bool());
+
+TEST_P(RestartedReplica, OutwaitsTheLongestLease) {
   claim_while_c_renews(touching(A) & touching(B));
   pause(A, 300ms);
   wait(kPromptly);
   leave_a_only_beats();
   C.crash();
+  if (!GetParam()) C.forget_grants();
   C.start();
   let_the_claim_land();
   ASSERT_EQ(await(EventKind::fenced), &B);

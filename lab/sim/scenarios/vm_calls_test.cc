@@ -152,7 +152,7 @@ TEST_F(CallingVm, RepliesAreKeptForACallerThatIsAwayAndNoLonger) {
   wait(kPromptly);
   std::vector<uint32_t> orders;
   world.bank.down = true;
-  for (uint32_t payment = 0; payment < 10; ++payment)
+  for (uint32_t payment = 0; payment < 40; ++payment)
     orders.push_back(pay({.payment = payment, .settles = true}));
   wait(1s);
   for (Host* host : {&A, &B}) host->crash();

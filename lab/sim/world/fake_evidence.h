@@ -16,6 +16,7 @@ class FakeEvidence final : public EvidenceKeeper {
   std::optional<Duration> read_grants() override { return kept_ ? grants_ : std::nullopt; }
   void note_grants(Duration left) override { grants_ = left; }
   void lose() { kept_.reset(); }
+  void lose_grants() { grants_.reset(); }
 
  private:
   std::optional<Evidence> kept_;

@@ -39,6 +39,7 @@ class Host final : public Network, public Observer, public Resolver {
   // The same with an earlier copy of its own disk, which need not be noticed.
   void put_back(const storage::FakeFileSystem::Copy& contents, bool reboot);
   void wipe() { replace_disk({}); }
+  void forget_grants() { evidence_.lose_grants(); }
 
   void receive(const HostId& from, Message message);
   void receive_packets(const Bytes& batch);  // From guests' peers.
