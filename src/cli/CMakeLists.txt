@@ -24,6 +24,7 @@ keel_program(keel
     apply/rollout.cc
     apply/errors.cc
     apply/serving.cc
+    apply/tightening.cc
     apply/vm_json.cc
     audit.cc
     audit_lines.cc

@@ -2,7 +2,6 @@
 #include "cli/network.h"
 
 #include "cli/text.h"
-#include "protocol/program/declarations.h"
 
 namespace keel::cli {
 namespace {
@@ -55,13 +54,6 @@ void add_network_options(CLI::App& command, NetworkSpec& network) {
                    "A name, address or prefix that the guest may dial, or none; repeat it for more");
   command.add_option("--address", network.address, "An address for life, from the cluster's prefix, or auto")
       ->type_name("ADDRESS");
-}
-
-void declare_listener(VmSpec& spec) {
-  Declarations& given = spec.declarations;
-  const bool would_be_job = !given.kind && !given.run && !given.safe_to_end &&
-                            spec.http_port.value_or(0) == 0 && spec.restart.value_or("never") == "never";
-  if (would_be_job && !spec.network.listen.value_or(Texts{}).empty()) given.kind = declared::kWorker;
 }
 
 Result<network::Rules> rules_in(const Json& network) {

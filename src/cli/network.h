@@ -9,9 +9,6 @@ namespace keel::cli {
 // --listen, --connect and --address.
 void add_network_options(CLI::App& command, NetworkSpec& network);
 
-// A program that listens is no job, but hosts tell that from its declarations alone.
-void declare_listener(VmSpec& spec);
-
 // From a VM's field `network`, which may be null.
 Result<network::Rules> rules_in(const Json& network);
 // What gives a VM exactly these rules, less their address. Nothing for no rules, which any host understands.

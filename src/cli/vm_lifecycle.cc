@@ -197,7 +197,6 @@ Result<> create(const Cli& cli, ApiClient& api, const CLI::App& command, Options
   if (!labels) return pass_on(labels);
   options.spec.labels = *labels;
   return read_first_program(command, options).and_then([&] { return options.expose.finish(); }).and_then([&] {
-    declare_listener(options.spec);
     return settle(cli, api, create_and_expose(api, options.spec, options.expose), options, "running", true);
   });
 }
@@ -273,6 +272,10 @@ Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Option
   }
   // The message may quote the new program's console.
   if (!recorded) return reword(recorded.error(), "{}", printable(recorded.error().message));
+  if (const Json tightened = recorded->value("tightened_hostnames", Json()); !tightened.is_null()) {
+    fmt::print(stderr, "keel: tightened to suit that release too: {}. See `keel vm hostnames {}`\n",
+               some_of(tightened), options.spec.name);
+  }
   return settle(cli, api, recorded, options, recorded->at("goal").at("run") ? "running" : "stopped");
 }
 

@@ -86,8 +86,9 @@ void add_declaration_options(CLI::App& command, Declarations& declarations) {
           "With none, it is a job unless it has --restart or --safe-to-end")
       ->type_name("KIND");
   command
-      .add_option("--run", declarations.run,
-                  "A name for the run, which makes the program a job. No name starts twice")
+      .add_option(
+          "--run", declarations.run,
+          "A name for the run, which makes the program a job with no restart policy. No name starts twice")
       ->type_name("NAME");
   command.add_flag_function(
       "--reconciles", [&declarations](int64_t count) { declarations.reconciles = count > 0; },

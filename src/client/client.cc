@@ -421,7 +421,7 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
 Result<Json> ApiClient::restart_vm(const VmSpec& spec, const RestartOptions& options) {
   HttpCall restart = program_call("POST", vm_target(spec.name) + "/restart", spec, options.timeout);
   if (!options.keep_arguments) restart.target += "&argv=" + argv_parameter(spec.arguments);
-  restart.target += stop_parameters(options);
+  restart.target += stop_parameters(options) + options.rules.parameters();
   return session_->ask_any(restart, Kind::repeatable, spec.program)
       .and_then(check_response)
       .and_then(body_json);

@@ -64,6 +64,7 @@ struct RestartOptions {
   bool probe = false;             // Going back only rehearses that release, and sends it a request.
   bool kill = false;  // It may end an unfinished job, or a stopped program that cannot end by itself.
   std::optional<uint64_t> rollout;  // Its record's revision. A VM that has seen a later one refuses.
+  NetworkSpec rules;                // Those that change with the program. It takes no address.
   // For going back: the paths at which the guest's data stays, and those at which it gives way.
   std::vector<std::string> keep;
   std::vector<std::string> overwrite;

@@ -1,6 +1,6 @@
 # The part with which `keel` checks an exposure as a host would.
 keel_library(keel_exposure
-  SOURCES client_authority.cc exposure.cc
+  SOURCES client_authority.cc exposure.cc strictest_terms.cc
   DEPS keel_net nlohmann_json::nlohmann_json)
 
 keel_library(keel_gateway

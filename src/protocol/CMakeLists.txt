@@ -84,6 +84,7 @@ keel_library(keel_protocol
     holder/restart_ending.cc
     holder/restart_starting.cc
     holder/restart_turns.cc
+    holder/rule_keeper.cc
     holder/run.cc
     holder/succession.cc
     holder/takeover.cc
@@ -124,6 +125,7 @@ keel_library(keel_protocol
     releases/past_restarts.cc
     releases/releases.cc
     releases/rollout_mark.cc
+    releases/rule_changes.cc
     releases/runs.cc
     releases/unnamed_restarts.cc
     replica/copier.cc

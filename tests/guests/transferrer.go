@@ -2,7 +2,7 @@
 // one that is not booked, and debits again unless the owed list has the debit.
 //
 // AT_TERM says what it does at SIGTERM before it exits with 0: "quit" nothing, "wait" finishes its transfers,
-// and "begin" starts one. With "ignore" it goes on.
+// and "begin" starts one. With "ignore" it goes on. With OPENING it begins a transfer, and never listens.
 package main
 
 import (
@@ -20,6 +20,7 @@ import (
 
 var numbers atomic.Int64
 var work sync.WaitGroup
+var termed = make(chan struct{})
 var outlet = os.Getenv("KEEL_OUTLET_URL")
 
 func body(r *http.Response, err error) string {
@@ -74,6 +75,7 @@ func withPause(act func(time.Duration)) http.HandlerFunc {
 
 func awaitTerm(terms chan os.Signal, mode string) {
 	<-terms
+	close(termed)
 	switch mode {
 	case "ignore":
 		return
@@ -99,6 +101,16 @@ func main() {
 	http.Handle("/now", withPause(transfer))
 	http.Handle("/later", withPause(inBackground))
 	http.Handle("/timeout", http.TimeoutHandler(withPause(transfer), time.Second, ""))
+	// Its handler gives up at SIGTERM, and still answers.
+	http.HandleFunc("/cancelled", func(w http.ResponseWriter, _ *http.Request) {
+		work.Add(1)
+		debit()
+		<-termed
+		w.Header().Set("Content-Length", "0")
+		w.WriteHeader(http.StatusInternalServerError)
+		w.(http.Flusher).Flush()
+		time.AfterFunc(time.Second, work.Done)
+	})
 	http.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { debit(); panic(http.ErrAbortHandler) })
 	http.HandleFunc("/large", func(w http.ResponseWriter, _ *http.Request) {
 		debit()
@@ -126,6 +138,16 @@ func main() {
 		terms := make(chan os.Signal, 1)
 		signal.Notify(terms, syscall.SIGTERM)
 		go awaitTerm(terms, mode)
+	}
+	if os.Getenv("OPENING") != "" {
+		work.Add(1)
+		debit()
+		<-termed
+		if os.Getenv("OPENING") == "finishes" {
+			credit()
+			work.Done()
+		}
+		time.Sleep(time.Hour)
 	}
 	http.ListenAndServe(":8080", nil)
 }

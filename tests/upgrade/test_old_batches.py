@@ -5,13 +5,15 @@ import tarfile
 
 import pytest
 
+from harness import BUILD
 from test_apply import write_vms
 from test_apply_jobs import payments
 from test_jobs import acknowledge
 from test_restart import REFUSED, keel
-from upgrade.servers import PLACES
+from upgrade.servers import HOSTS, PLACES
 from upgrade.stored import after
 from upgrade.test_old_applies import apply_as_released, job, root_with
+from upgrade.test_rolling import Operator
 
 PROGRAM = ("--program", "/app", "--up-after", 0.1)
 BATCH = ("pay=jan", "sleep=600000")
@@ -142,3 +144,18 @@ def test_a_workers_restart_from_long_before_the_upgrade_is_not_made_again(lifted
     assert [deploy("1", 2), deploy("4", 2), c.send("vm", "read /batch")] == [409, 409, "3"]
     assert [deploy("4", 2, "&old_restarts_settled=true"), deploy("5", 2)] == [200, 200]
     assert [deploy("6", 2), deploy("5", 3), c.send("vm", "read /batch")] == [200, 200, "6"]
+
+
+@pytest.mark.parametrize("site", ["0.6.0"], indirect=True)
+def test_a_restart_from_before_the_upgrade_does_not_go_back_into_a_batch(site):
+    c, program = site.cluster, ("--program", BUILD / "guests/starter", "--up-after", 0)
+    site.keel("vm", "create", "vm", *program, *PLACES, "--", *BATCH)
+    c.wait_for_vm("vm", lambda vm: vm["swaps_answered"] == 1)
+    site.keel("vm", "stop", "vm")
+    site.keel("vm", "restart", "vm", *program, "--http", 8080, "--kill", "--reconciles", "--", "exit=1")
+    for host in HOSTS:
+        Operator(site).install(host, BUILD)
+    c.keel("host", "raise-level")
+    c.keel("vm", "start", "vm", no_wait=True)
+    vm = c.wait_for_vm("vm", lambda now: now["restart_failure"])
+    assert (vm["state"], vm["swaps_issued"], vm["program"]["release"]) == ("exited", 1, 1)

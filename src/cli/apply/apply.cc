@@ -16,7 +16,9 @@
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "cli/wait.h"
+#include "protocol/program/outlets.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -46,6 +48,22 @@ Result<> check_way_back(const Plan& plan) {
               without[0]->name);
 }
 
+// A host would refuse only at the VM's restart, when others may have had theirs.
+Result<> check_level(ApiClient& api, const Plan& plan) {
+  const auto rewired = plan.those([](const Step& step) { return !step.rules_with_restart().empty(); });
+  if (rewired.empty()) return {};
+  return api.get("/v1/status").and_then([&](const Json& status) -> Result<> {
+    const Json& level = status.at("versions").at("level");
+    if (level.is_null()) return fail(Errc::unavailable, "the cluster's level is not known at present");
+    if (level >= kTenthLevel) return {};
+    return fail(
+        Errc::conflict, reason::kOlderHost,
+        "nothing was changed, because the TCP rules of {} can change with its release only after `keel "
+        "host raise-level`. Until then, change the rules by one apply, and the release by another",
+        rewired[0]->name);
+  });
+}
+
 Result<> get_consent(const Cli& cli, const std::string& harm) {
   if (cli.json() || isatty(STDIN_FILENO) == 0)
     return fail(Errc::conflict, "this {}. To do it, add --yes", harm);
@@ -71,7 +89,9 @@ Result<> get_consent(const Cli& cli, const Plan& plan) {
                ? Result<>()
                : get_consent(cli, fmt::format("takes {} from {}", hidden[0]->unexposes[0], hidden[0]->name));
   return get_consent(
-      cli, fmt::format("restarts {} VMs, which empties their memory, and deletes {}", restarts, deletions));
+      cli, fmt::format("{}restarts {} VMs, which empties their memory, and deletes {}",
+                       rewired.empty() ? "" : fmt::format("may reset connections of {}, ", rewired[0]->name),
+                       restarts, deletions));
 }
 
 Result<> relabel(Crew& crew, const Plan& plan) {
@@ -99,9 +119,8 @@ Result<> set_sites(Crew& crew, const Plan& plan) {
 
 Result<> set_networks(Crew& crew, const Plan& plan) {
   const auto steps = plan.those([](const Step& step) { return !step.network.empty(); });
-  return crew.run("setting networks", steps.size(), [&](ApiClient& api, size_t index) {
-    return api.set_network(steps[index]->name, steps[index]->network).map([](const Json&) {});
-  });
+  return crew.run("setting networks", steps.size(),
+                  [&](ApiClient& api, size_t index) { return set_network(api, *steps[index]); });
 }
 
 // For those that a rollout will not restart.
@@ -134,7 +153,7 @@ Result<> all_serve(Watch& watch) {
   });
 }
 
-Result<> create(Crew& crew, const std::vector<const Step*>& steps, Watch& watch) {
+Result<> create(Crew& crew, const std::vector<const Step*>& steps) {
   if (steps.empty()) return {};
   const auto create_one = [&](ApiClient& api, size_t index) {
     const Declaration& declared = *steps[index]->declared;
@@ -145,19 +164,43 @@ Result<> create(Crew& crew, const std::vector<const Step*>& steps, Watch& watch)
       return Error{error.code, spec.name + ": " + error.message, error.reason};
     });
   };
-  for (const Step* step : steps) watch.add_new(*step, {});
-  return crew.run("creating", steps.size(), create_one)
-      .and_then([&] { return await_protection(crew, steps); })
-      .and_then([&] { return all_serve(watch); });
+  return crew.run("creating", steps.size(), create_one).and_then([&] {
+    return await_protection(crew, steps);
+  });
+}
+
+// The new VMs that a release of the rollout may call, and which must therefore come first.
+Result<std::vector<const Step*>> find_callees(ApiClient& api, const Plan& plan) {
+  std::set<std::string> outlets;
+  for (const Step* step : plan.those([](const Step& each) { return !each.replaces.empty(); }))
+    std::ranges::copy(split_outlets(step->declared->spec.outlets.value_or("")),
+                      std::inserter(outlets, outlets.end()));
+  if (outlets.empty() || plan.those(&Step::creates).empty()) return {};
+  return api.get("/v1/status").map([&](const Json& status) {
+    const Json callees = status.at("outlets").value("callees", Json::object());
+    return plan.those([&](const Step& step) {
+      const auto leads_there = [&](const std::string& outlet) {
+        return callees.value(outlet, "") == step.name;
+      };
+      return step.creates() && std::ranges::any_of(outlets, leads_there);
+    });
+  });
 }
 
 // A declaration's first VM shows that its program serves, before there are thousands.
-Result<> create_all(Crew& crew, const Plan& plan, Watch& watch) {
+// `made` exist already. They are judged only now, since they may call a new release in turn.
+Result<> create_all(Crew& crew, const Plan& plan, const std::vector<const Step*>& made, Watch& watch) {
+  const auto create_and_judge = [&](std::vector<const Step*> steps) -> Result<> {
+    if (steps.empty()) return {};
+    for (const Step* step : steps) watch.add_new(*step, {});
+    std::erase_if(steps, [&](const Step* step) { return std::ranges::count(made, step) > 0; });
+    return create(crew, steps).and_then([&] { return all_serve(watch); });
+  };
   std::vector<const Step*> first;
   std::vector<const Step*> rest;
   for (const Step* step : plan.those(&Step::creates))
     (first.empty() || first.back()->declared != step->declared ? first : rest).push_back(step);
-  return create(crew, first, watch).and_then([&] { return create(crew, rest, watch); });
+  return create_and_judge(first).and_then([&] { return create_and_judge(rest); });
 }
 
 // A repeated command must not call a fleet well that the first one left down.
@@ -248,6 +291,7 @@ Result<std::optional<RolloutRecord>> find_record(Crew& crew, const Plan& plan) {
   Names on_other_release;
   for (const Step& step : plan.steps) {
     if (step.is_rolled_out()) record.vms.insert(step.name);
+    add_to(record.tightenings, step.tightens);
     const std::optional<Mark> mark = marks_are_void.contains(step.name) ? std::nullopt : step.mark();
     if (mark && mark->would_be_lost_by_restart_of(step.now) &&
         (!step.replaces.empty() || !step.obstacle.empty()))
@@ -262,6 +306,7 @@ Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options&
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
   if (Result<> safe = check_payers_can_be_ended(plan); !safe && !options.rollout.finish_within_s) return safe;
+  if (Result<> known = check_level(crew.api(), plan); !known) return known;
   if (Result<> fits = check_room(crew, plan); !fits) return fits;
   if (Result<> free = check_hostnames(crew.api(), plan, options.accept_repeats); !free || options.only_plan)
     return free;
@@ -311,11 +356,14 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
   const Result<> allowed = check_plan(cli, crew, plan, options);
   if (!allowed || options.only_plan) return allowed.map([] { return Json::object(); });
 
+  const Result<std::vector<const Step*>> callees = find_callees(crew.api(), plan);
+  if (!callees) return pass_on(callees);
+
   Watch watch(crew, options.rollout.watch_s);
   const auto create_and_check = [&] {
-    return create_all(crew, plan, watch).and_then([&] { return check_all(plan, watch); }).and_then([&] {
-      return may_prune(crew, plan, watch);
-    });
+    return create_all(crew, plan, *callees, watch)
+        .and_then([&] { return check_all(plan, watch); })
+        .and_then([&] { return may_prune(crew, plan, watch); });
   };
   Claim claim(crew, with_others(record, plan));
   const bool claims = record || !plan.json().at("changes").empty();
@@ -327,6 +375,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
           .and_then([&] { return set_sites(crew, plan); })
           .and_then([&] { return set_networks(crew, plan); })
           .and_then([&] { return grow_and_declare(crew, plan); })
+          .and_then([&] { return create(crew, *callees); })
           .and_then([&] {
             if (!record) return create_and_check();
             return roll_out(crew, claim, plan, options.rollout, watch, create_and_check);

@@ -3,8 +3,11 @@
 #include <atomic>
 #include <future>
 
+#include "cli/apply/vm_json.h"
 #include "cli/poll.h"
+#include "cli/selector.h"
 #include "cli/text.h"
+#include "net/timer.h"
 
 namespace keel::cli {
 namespace {
@@ -12,10 +15,21 @@ namespace {
 constexpr size_t kThreads = 32;
 constexpr Duration kPatience = 30s;
 constexpr Duration kPause = 250ms;
+constexpr Duration kLongJob = 2s;
 
 }  // namespace
 
 void Crew::act_for_rollout(const std::string& driver) { api_.act_for_rollout(driver_ = driver); }
+
+void Crew::tell_of_waits() {
+  const Result<Json> listing = untold_.empty() ? Json{{"vms", Json::array()}} : select_vms(api_, "name=*");
+  if (!listing) return;
+  for (const Json& vm : listing->at("vms")) {
+    if (!restart_waits(vm) || untold_.erase(vm.at("name")) == 0) continue;
+    fmt::print(stderr, "keel: waiting for {}: {}. For that, press Ctrl-C twice, and add it to this command\n",
+               word(vm.at("name")), printable(word(vm.at("reason"))));
+  }
+}
 
 Result<> Crew::run(std::string_view doing, size_t count,
                    const std::function<Result<>(ApiClient&, size_t)>& job) {
@@ -47,11 +61,19 @@ Result<> Crew::run(std::string_view doing, size_t count,
 
   Progress progress;
   Result<> outcome;
+  Time quiet_since = steady_now();
+  size_t done_before = 0;
   for (auto& worker : workers) {
-    while (worker.wait_for(100ms) != std::future_status::ready)
+    while (worker.wait_for(100ms) != std::future_status::ready) {
+      if (const size_t now = done; std::exchange(done_before, now) != now) quiet_since = steady_now();
+      if (steady_now() - quiet_since >= kLongJob) {
+        tell_of_waits();
+        quiet_since = steady_now();
+      }
       progress.show(fmt::format("{} {} {} of {}", doing,
                                 Progress::bar(static_cast<double>(done) / static_cast<double>(count)),
                                 done.load(), count));
+    }
     if (Result<> result = worker.get(); !result) outcome = std::move(result);
   }
   if (outcome && done < count) return fail(Errc::unknown, "interrupted while {}", doing);

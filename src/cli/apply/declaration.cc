@@ -212,7 +212,6 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   } else {
     spec.has_root ? read_files(in, file, declared) : read_executable(in, declared);
   }
-  declare_listener(spec);
   read_hostnames(in, declared);
   if (!declared.hostnames.empty()) spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
   if (spec.labels.contains(kRolloutLabel))
@@ -227,7 +226,9 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
 }  // namespace
 
 bool Declaration::is_job() const {
-  return declared::counts_as_job(host::change_environment({}, host::settings_of(spec)).value());
+  const bool listens = spec.network.listen && !spec.network.listen->empty();
+  return declared::counts_as_job(
+      host::change_environment(host::with_listening({}, listens), host::settings_of(spec)).value());
 }
 
 bool Declaration::runs_again() const {

@@ -4,13 +4,14 @@
 
 #include "cli/apply/vm_json.h"
 #include "cli/text.h"
+#include "cli/vm_expose.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
 
 bool needs_restart(const Json& vm, const Mark& mark, bool restarted) {
-  const bool disturbed = (restarted && has_exited_badly(vm)) || restarts_at_start(vm);
+  const bool disturbed = (restarted && has_exited_badly(vm)) || has_pending_restart(vm);
   return !mark.down && (!mark.is_release_of(vm) || disturbed);
 }
 
@@ -24,6 +25,33 @@ Result<> start_base(ApiClient& api, const Json& now, const Mark& mark, const Way
   manner.grace = grace_for(now, way.graces.contains(vm) ? std::optional(way.graces.at(vm)) : std::nullopt);
   if (!may_need_kill(now) || (is_unfinished_job(now) && !way.kills_jobs)) manner.kill = false;
   return api.restart_back(vm, mark.release, manner).map([](const Json&) {});
+}
+
+// While the VMs still have their marks, which show the ones that have their old release.
+Result<> restore_hostnames(Claim& claim) {
+  const Tightenings& all = claim.record().tightenings;
+  if (all.empty()) return {};
+  Names owners;
+  for (const Tightening& each : all) {
+    for (const auto& [hostname, vm] : each.vms) owners.insert(vm);
+  }
+  Json exposed;
+  const auto list = [&](ApiClient& api, size_t) {
+    return list_hostnames(api).map([&](Json found) { exposed = std::move(found); });
+  };
+  const auto restore = [&](ApiClient& api, const std::string& vm) -> Result<> {
+    if (!owners.contains(vm)) return {};
+    const Result<Json> now = settled_vm(api, vm);
+    if (!now) return pass_on(now);
+    const std::optional<Mark> mark = Mark::on(*now);
+    if (!mark) return {};
+    if (mark->is_release_of(*now) && !may_yet_go_back(*now)) return undo_tightening(api, vm, all, exposed);
+    fmt::print(stderr, "keel: {} may yet serve with either release, so its hostnames stay tightened\n", vm);
+    return {};
+  };
+  return claim.crew().run("listing hostnames", 1, list).and_then([&] {
+    return claim.for_each_vm("restoring hostnames", restore);
+  });
 }
 
 }  // namespace
@@ -59,6 +87,7 @@ Result<Names> go_back(Claim& claim, const WayBack& way) {
                 "has returned them",
                 some_of(waiting));
   }
+  if (const Result<> restored = restore_hostnames(claim); !restored) return pass_on(restored);
   return claim.close().and_then([&]() -> Result<Names> {
     if (left.empty()) return std::move(returned);
     return fail(Errc::io, "These VMs could not go back: {}", some_of(left));

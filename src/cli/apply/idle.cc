@@ -45,7 +45,9 @@ bool is_declared_job(const Step& step) { return step.declared->spec.declarations
 
 bool has_started_its_run(const Json& vm, const Declarations& declared) {
   const Json& program = vm.at("program");
-  if (!is_job(vm) || (declared.run && program.at("run") != *declared.run)) return false;
+  if (!is_job(vm) || program.value("withdrawn", false) ||
+      (declared.run && program.at("run") != *declared.run))
+    return false;
   return !vm.at("exit").is_null() || vm.at("state") == "running";
 }
 

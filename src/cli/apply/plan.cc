@@ -76,6 +76,10 @@ bool ends_connections(const Json& now, const NetworkSpec& changes) {
          loses_one("connect", changes.connect);
 }
 
+NetworkSpec network_at_once(const Step& step) {
+  return step.replaces.empty() ? step.network : NetworkSpec{.address = step.network.address};
+}
+
 std::string obstacle_to(const Json& now, const VmSpec& spec) {
   const Json& program = now.at("program");
   const std::string state = now.at("state");
@@ -114,7 +118,7 @@ bool has_other_declarations(const Json& vm, const Declaration& declared) {
   const Json& program = vm.at("program");
   const Declarations wanted = in_full(declared.spec.declarations, program);
   const Json kind = program.value("kind", Json());
-  return (kind.is_null() ? Json("") : kind) != *wanted.kind ||
+  return (kind.is_null() ? Json("") : kind) != *wanted.kind || is_job(vm) != declared.is_job() ||
          program.value("reconciles", false) != wanted.reconciles ||
          (wanted.safe_to_end && program.value("safe_to_end", Json()) != *wanted.safe_to_end) ||
          (wanted.grace && *wanted.grace != own_grace(vm));
@@ -126,18 +130,17 @@ void find_reasons_to_restart(Step& step, const Json& wanted, bool other_files) {
   if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
     step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
   std::ranges::move(other_settings(program, wanted), std::back_inserter(step.replaces));
-  // A worker that is declared a job only now takes the name for the run that it has had.
-  if (const auto& run = step.declared->spec.declarations.run; run && is_job(step.now)) {
-    if (program.value("run", Json()) != *run) step.replaces.push_back("the run " + *run);
-    step.has_run = program.value("run", Json()) == *run && !step.replaces.empty() &&
-                   (step.now.at("state") != "stopped" || is_up(step.now));
+  if (const auto& run = step.declared->spec.declarations.run) {
+    const bool has_it = program.value("run", Json()) == *run && !program.value("withdrawn", false);
+    if (!has_it) step.replaces.push_back("the run " + *run);
+    step.has_run = has_it && !step.replaces.empty() && (step.now.at("state") != "stopped" || is_up(step.now));
   }
   // More room is no reason to do a job again.
   const bool is_done = step.declared->is_job() || (is_finished_job(step.now) && !step.declared->runs_again());
-  if (step.replaces.empty() && is_done && !restarts_at_start(step.now)) return;
+  if (step.replaces.empty() && is_done && !has_pending_restart(step.now)) return;
   if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
-  if (step.replaces.empty() && restarts_at_start(step.now))
-    step.replaces.emplace_back("its present release, in place of a restart that waits for its start");
+  if (step.replaces.empty() && has_pending_restart(step.now))
+    step.replaces.emplace_back("its present release, in place of a restart that waits");
 }
 
 // Arguments, variables or a port can give the same files another role.
@@ -180,17 +183,27 @@ Result<> compare(ApiClient& api, Step& step) {
   step.sets_site =
       step.now.value("prefer_site", Json()) != (spec.prefer_site.empty() ? Json() : Json(spec.prefer_site));
   step.network = network_changes(network_of(step.now), spec.network);
-  step.may_lose_connections = ends_connections(network_of(step.now), step.network);
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
-  step.has_run = step.declares = false;
+  step.has_run = step.declares = step.may_lose_connections = false;
   step.declares_first = {};
   if (!step.obstacle.empty()) return {};
   const Json wanted = program_of(*step.declared, salt);
   return compare_programs(api, step, wanted).map([&] {
     if (step.replaces.empty()) step.declares = has_other_declarations(step.now, *step.declared);
+    step.may_lose_connections = ends_connections(network_of(step.now), network_at_once(step));
     if (step.obstacle.empty()) step.obstacle = obstacle_to_job(step);
+    if (step.obstacle.empty() && step.may_lose_connections && !step.replaces.empty()) {
+      step.obstacle =
+          "an address is for life, so it cannot come and go with a release, and it would end the present "
+          "program's connections. Give it the address by one apply, and the release by another";
+    }
   });
+}
+
+Result<> set_network(ApiClient& api, const Step& step) {
+  const NetworkSpec network = network_at_once(step);
+  return network.empty() ? Result<>() : api.set_network(step.name, network).map([](const Json&) {});
 }
 
 Result<> declare(ApiClient& api, const Step& step) {
@@ -222,6 +235,10 @@ Result<> grow(ApiClient& api, const Step& step) {
   if (!step.grows) return {};
   const VmSpec& spec = step.declared->spec;
   return api.grow_vm(step.name, spec.memory_mib, spec.disk_mib).map([](const Json&) {});
+}
+
+NetworkSpec Step::rules_with_restart() const {
+  return replaces.empty() ? NetworkSpec{} : NetworkSpec{network.listen, network.connect};
 }
 
 std::optional<RootOptions> Step::root_options() const {
@@ -264,8 +281,7 @@ std::vector<std::string> Step::changes() const {
   if (declares) {
     const Declarations wanted = in_full(spec.declarations, now.at("program"));
     all.push_back(
-        fmt::format("declare {}{}{}{}", wanted.kind->empty() ? "no kind" : "a " + *wanted.kind,
-                    wanted.run && !is_job(now) ? " whose present run is " + *wanted.run : "",
+        fmt::format("declare {}{}{}", wanted.kind->empty() ? "no kind" : "a " + *wanted.kind,
                     wanted.safe_to_end.value_or("").empty() ? "" : ", safe to end " + *wanted.safe_to_end,
                     *wanted.reconciles ? ", and that it reconciles" : ""));
   }
@@ -281,6 +297,12 @@ std::vector<std::string> Step::changes() const {
   const auto shown = [this](const std::string& hostname) {
     return declared->names.size() > 1 ? boost::replace_all_copy(hostname, name, "{name}") : hostname;
   };
+  for (const Tightening& each : tightens) {
+    const std::string hostname = shown(each.vms.begin()->first);
+    all.push_back(each.during.is_null()
+                      ? fmt::format("close {} before its restart", hostname)
+                      : fmt::format("tighten the settings of {} before its restart", hostname));
+  }
   for (const std::string& hostname : unexposes) all.push_back("stop exposing " + shown(hostname));
   for (const std::string& hostname : exposes) all.push_back("expose " + shown(hostname));
   return all;

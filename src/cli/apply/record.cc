@@ -16,8 +16,9 @@ using enum RolloutRecord::State;
 
 NLOHMANN_JSON_SERIALIZE_ENUM(RolloutRecord::State,
                              {{rolling, "rolling"}, {committed, "committed"}, {aborting, "aborting"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tightening, before, during, vms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RolloutRecord, state, digest, vms, failure, revision, driver,
-                                                others)
+                                                others, tightenings)
 
 namespace {
 
@@ -164,6 +165,7 @@ Result<> Claim::take(uint64_t fence, Claim* announced) {
       if (other.digest != record_.digest) return in_other_rollout(other.vms);
       if (other.state != rolling && other.state != record_.state) return overtaken();
       record_.vms.insert(other.vms.begin(), other.vms.end());
+      add_to(record_.tightenings, other.tightenings);
       took_over_ = true;
     }
     std::erase_if(rollouts.all, [&](const RolloutRecord& other) { return other.overlaps(wanted); });
@@ -178,6 +180,7 @@ Result<> Claim::take(uint64_t fence, Claim* announced) {
     if (announced != nullptr) announced->gave_way_ = true;
     may_have_marks_ = took_over_ && !record_.vms.empty();
     crew_.act_for_rollout(record_.driver);
+    crew_.look_after(record_.vms);
   });
 }
 
@@ -236,7 +239,7 @@ Result<> Claim::mark(ApiClient& api, const std::string& vm, const Mark& mark) co
   return tell(api, vm, "&base=" + mark.text());
 }
 
-// Each phase of a restart has a time limit, so this wait needs none.
+// A restart that is in the way has a time limit in each phase, so this wait needs none.
 Result<> Claim::tell(ApiClient& api, const std::string& vm, const std::string& query) const {
   const std::string target = fmt::format("{}/rollout?revision={}{}", vm_target(vm), record_.revision, query);
   Result<Json> told;

@@ -9,6 +9,7 @@
 
 #include "cli/apply/crew.h"
 #include "cli/apply/mark.h"
+#include "cli/apply/tightening.h"
 
 namespace keel::cli {
 
@@ -29,6 +30,7 @@ struct RolloutRecord {
   std::string driver;  // Drawn by the command, which finds its own write by it when an answer is lost.
   // The other VMs that the command may create, change or prune. A later command can take any of them away.
   Names others;
+  Tightenings tightenings;  // Each is here before it is made.
 
   bool overlaps(const Names& names) const;
   bool concerns(const Names& names) const;  // Likewise, with `others`.
@@ -65,6 +67,7 @@ class Claim {
   bool may_have_marks() const { return may_have_marks_; }
   void begin_marking() { may_have_marks_ = true; }
 
+  Crew& crew() const { return crew_; }
   const RolloutRecord& record() const { return record_; }
   // Runs a job for each of its VMs that still exists.
   Result<> for_each_vm(std::string_view doing,

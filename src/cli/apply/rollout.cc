@@ -108,7 +108,8 @@ class Rollout {
     const Result<Json> now = settled_vm(api, step.name);
     if (!now) return pass_on(now);
     const Mark mark = Mark::on(*now).value_or(Mark::describing(*now));
-    return claim_.mark(api, step.name, mark).map([&] {
+    // The mark comes first, since going back restores only the hostnames of a VM that has one.
+    return claim_.mark(api, step.name, mark).and_then([&] { return tighten(api, step.tightens); }).map([&] {
       const std::lock_guard lock(mutex_);
       marks_[&step] = mark;
     });
@@ -127,7 +128,9 @@ class Rollout {
     if (step.replaces.empty()) {
       add_to_watch(planned, step.now);
       // A job may have finished since the plan.
-      return grow(api, step).and_then([&] { return declare(api, step); });
+      return set_network(api, step).and_then([&] { return grow(api, step); }).and_then([&] {
+        return declare(api, step);
+      });
     }
     if (mark_of(planned).would_be_lost_by_restart_of(step.now))
       return fail(Errc::io, "it was given another release meanwhile. Use `keel apply --abort`");
@@ -154,6 +157,7 @@ class Rollout {
     manner.kill = manner.kill && may_need_kill(step.now);
     manner.spare_requests = !options_.finish_within_s;
     manner.rollout = claim_.record().revision;
+    manner.rules = step.rules_with_restart();
     return grow(api, step).and_then([&] { return declare(api, step); }).and_then([&] {
       const std::optional<RootOptions> root = step.root_options();
       return root ? restart_with_root(api, spec, manner, *declared.root, *root)

@@ -31,8 +31,6 @@ bool sits_on_requests(const Json& vm) {
 // Why a new program is to be withdrawn, as far as one look at its VM shows.
 std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& before, size_t vms) {
   if (has_exited_badly(vm)) return word(vm.at("reason"));
-  if (!vm.at("program").is_null() && vm.at("program").at("restarts") > 0)
-    return "its policy had to restart it";
   const LatestReplies now = latest_replies(vm);
   return errors_have_risen(before, now, vms) ? std::optional(to_string(now)) : std::nullopt;
 }
@@ -141,6 +139,11 @@ Pending Watch::judge(Vm& vm, const Json& now) {
   vm.check_due = false;
   if (vm.is_new && revision_ && fence_of(now) > *revision_)
     return fail(Errc::busy, reason::kOvertaken, "{}", overtaken().value().message);
+  // Before any hold, which the new program's own crash may have caused.
+  if (vm.is_new && vm.release.value_or(release_of(now)) == release_of(now) && !now.at("program").is_null() &&
+      now.at("program").at("restarts") > 0)
+    return does_not_serve(*vm.step, "its policy had to restart it");
+  if (restart_waits(now)) return does_not_serve(*vm.step, word(now.at("reason")));
   // Its release has shown nothing, so no other VM may get it yet.
   if (is_held(now) || now.value("held_for_calls", false))
     return fail(Errc::io, reason::kHeld, "{}", describe_state(now));

@@ -21,8 +21,9 @@ bool has_exited_badly(const Json& vm) {
   return !exit.is_null() && exit != Json{{"code", 0}, {"signal", 0}};
 }
 
-// A job that an earlier release started may have no run yet. A listing shows no settings.
+// The rest is for a listing, which shows no settings, and for a host of 0.7.0 or before.
 bool counts_as_job(const Json& program) {
+  if (program.contains("job")) return program.at("job");
   const auto has = [&](const char* field) { return !program.value(field, Json()).is_null(); };
   return has("run") || (!has("kind") && !has("http") && !has("safe_to_end") &&
                         program.value("restart", Json()) == restart_policy::kNever);
@@ -45,8 +46,14 @@ bool is_finished_job(const Json& vm) {
 
 bool may_be_unfinished(const Json& vm) { return vm.value("in_doubt", false); }
 
-bool restarts_at_start(const Json& vm) {
-  return vm.at("state") == "stopped" && vm.value("restarting", Json()) == "stopping";
+bool restart_waits(const Json& vm) { return vm.value("restart_waits", false); }
+
+bool has_pending_restart(const Json& vm) {
+  return (vm.at("state") == "stopped" || restart_waits(vm)) && vm.value("restarting", Json()) == "stopping";
+}
+
+bool may_yet_go_back(const Json& vm) {
+  return !is_up(vm) && vm.at("exit").is_null() && !vm.at("program").value("previous", Json()).is_null();
 }
 
 bool is_to_run(const Json& vm) { return vm.at("goal").at("run"); }
@@ -85,14 +92,14 @@ LatestReplies latest_replies(const Json& vm) {
   return {latest.at("count"), latest.at("errors"), latest.at("by_keel"), latest.at("since_error")};
 }
 
-// Each phase of a restart has a time limit, so this wait needs none.
+// A restart that does not wait has a time limit in each phase, so this wait needs none.
 Result<Json> settled_vm(ApiClient& api, const std::string& name, const std::string& query) {
   Result<Json> vm;
   poll_until({.pause = 100ms}, [&] {
     vm = api.get_vm(name, query);
-    return !vm || !is_restarting(*vm) || vm->at("state") == "paused";
+    return !vm || !is_restarting(*vm) || restart_waits(*vm) || vm->at("state") == "paused";
   });
-  if (!vm || (is_settled(*vm) && !vm->at("goal").is_null())) return vm;
+  if (!vm || ((is_settled(*vm) || restart_waits(*vm)) && !vm->at("goal").is_null())) return vm;
   return fail(Errc::unavailable, "{} is {}: {}", name, word(vm->at("state")), word(vm->at("reason")));
 }
 

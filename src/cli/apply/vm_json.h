@@ -16,8 +16,12 @@ bool may_need_kill(const Json& vm);
 bool is_finished_job(const Json& vm);
 // It is a job only by default, and was left down after a restart had ended it.
 bool may_be_unfinished(const Json& vm);
-// It is stopped, and its start will end its program and load one that the API does not show.
-bool restarts_at_start(const Json& vm);
+// A restart waits for a program that it must not end. Another restart may take its place.
+bool restart_waits(const Json& vm);
+// Once it is started, or its program has ended, it will load one that the API does not show.
+bool has_pending_restart(const Json& vm);
+// Its program has yet to come up. If it fails to, the release before takes its place.
+bool may_yet_go_back(const Json& vm);
 // No operator has stopped it. Its state does not show that once its program has ended.
 bool is_to_run(const Json& vm);
 // Its new program waits until an operator has acknowledged the swaps that the old one was owed.
@@ -32,7 +36,7 @@ std::optional<Duration> own_grace(const Json& vm);  // That its release has decl
 std::optional<Duration> grace_for(const Json& vm, std::optional<Duration> in_file);
 LatestReplies latest_replies(const Json& vm);
 
-// The VM, once any restart has ended. Errc::unavailable if it is still not settled then.
+// The VM, once any restart has ended or waits. Errc::unavailable if it is still not settled then.
 Result<Json> settled_vm(ApiClient& api, const std::string& name, const std::string& query = "");
 Result<> change_labels(ApiClient& api, const std::string& name, const Json& changes);
 

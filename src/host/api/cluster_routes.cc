@@ -6,6 +6,7 @@
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
 #include "host/audit/hand_over.h"
+#include "host/https_services.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::host {
@@ -16,8 +17,14 @@ Callback<HostRecord> reply_with_host(const Exchange& exchange) {
 }
 
 void status(const Services& services, const Exchange& exchange) {
-  gather_status(services, exchange,
-                [exchange](const Overview& overview) { exchange.reply(status_json(overview)); });
+  gather_status(services, exchange, [&services, exchange](const Overview& overview) {
+    Json out = status_json(overview);
+    Json& callees = out["outlets"]["callees"] = Json::object();
+    for (const std::string& outlet : services.https.names()) {
+      if (const std::string vm = services.https.callee_of(outlet); !vm.empty()) callees[outlet] = vm;
+    }
+    exchange.reply(out);
+  });
 }
 
 void list(const Services& services, const Exchange& exchange) {

@@ -137,6 +137,7 @@ Result<> change_declarations(Variables& variables, const Declarations& given) {
   if (!kind.empty() && has_port)
     return fail(Errc::invalid, "a program with an HTTP port is a service, and neither a job nor a worker");
   if (!kind.empty()) variables[declared::kKindVariable] = kind;
+  if (!kind.empty() || has_port) variables.erase(declared::kListensVariable);
   if (kind != declared::kJob) {
     variables.erase(declared::kRunVariable);
     return given.run ? fail(Errc::invalid, "only a job's run has a name") : Result<>();
@@ -194,7 +195,11 @@ Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Dura
 Result<Environment> redeclare(const Exchange& exchange, const Environment& old) {
   Variables variables = by_name(old);
   return read_declarations(exchange)
-      .and_then([&](const Declarations& given) { return change_declarations(variables, given); })
+      .and_then([&](const Declarations& given) {
+        // Nothing else could make a job of such a program without running it again.
+        if (given.run) variables.erase(restart_policy::kVariable);
+        return change_declarations(variables, given);
+      })
       .map([&] { return as_list(variables); });
 }
 
@@ -251,6 +256,12 @@ Result<Environment> change_environment(const Environment& old, const Settings& s
       .and_then([&] { return settings.outlets ? change_outlets(variables, *settings.outlets) : Result<>(); })
       .and_then([&] { return change_declarations(variables, settings.declarations); })
       .map([&] { return as_list(variables); });
+}
+
+Environment with_listening(Environment environment, bool listens) {
+  remove_variable(environment, declared::kListensVariable);
+  if (listens) environment.push_back(fmt::format("{}=1", declared::kListensVariable));
+  return environment;
 }
 
 Environment environment_with_files() { return {std::string(vm::kRootVariable) + "=1"}; }

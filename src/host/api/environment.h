@@ -28,6 +28,8 @@ Result<Environment> redeclare(const Exchange& exchange, const Environment& old);
 Result<Environment> read_environment(const Exchange& exchange, const Environment& old,
                                      const OutletNames& http_outlets);
 Result<Environment> change_environment(const Environment& old, const Settings& settings);
+// For a program that is new, or is given a kind or none: notes whether its VM has a `listen` rule.
+Environment with_listening(Environment environment, bool listens);
 // Refuses a program that is given an outlet which the host does not have.
 Result<> check_outlets(const Environment& environment, const HostConfig& config,
                        const OutletNames& http_outlets);

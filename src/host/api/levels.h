@@ -1,4 +1,4 @@
-// What a request may ask for only once no host of 0.6.0 can be in the cluster. For the core thread.
+// What a request may ask for only once no older host can be in the cluster. For the core thread.
 #pragma once
 
 #include "host/services.h"
@@ -6,6 +6,7 @@
 namespace keel::host {
 
 void check_network_level(const Services& services, const Callback<>& done);
+void check_release_rules_level(const Services& services, const Callback<>& done);
 void check_outlets_level(const Services& services, const Environment& environment, const Callback<>& done);
 
 }  // namespace keel::host

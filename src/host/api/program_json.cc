@@ -102,6 +102,7 @@ Json program_json(const ProgramStatus& status) {
            {"kind", status.kind.empty() ? Json() : Json(status.kind)},
            {"run", status.run.empty() ? Json() : Json(status.run)},
            {"not_run", status.not_run},
+           {"withdrawn", status.withdrawn},
            {"reconciles", status.reconciles}};
   if (status.arguments) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
@@ -109,6 +110,7 @@ Json program_json(const ProgramStatus& status) {
     if (const auto grace = declared::grace(status.environment)) out["own_grace_ms"] = grace->count();
     const auto safe_to_end = variable_in(status.environment, declared::kSafeToEndVariable);
     out["safe_to_end"] = safe_to_end ? Json(*safe_to_end) : Json();
+    out["job"] = declared::counts_as_job(status.environment);
     out["root"] = status.knows_root ? root_json(status.environment) : Json();
   }
   return out;

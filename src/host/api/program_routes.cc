@@ -15,6 +15,7 @@
 #include "host/api/views.h"
 #include "host/https_services.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
 
@@ -49,17 +50,21 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
   const auto arguments = read_arguments(exchange);
   if (!arguments) return pass_on(arguments);
   Result<NewProgram> loaded =
-      for_import ? NewProgram{}
-                 : read_program(exchange, http_outlets, arguments->value_or(Arguments{}), memory,
-                                source == Source::root ? environment_with_files() : Environment{}, disk);
+      for_import
+          ? NewProgram{}
+          : read_program(exchange, http_outlets, arguments->value_or(Arguments{}), memory,
+                         with_listening(source == Source::root ? environment_with_files() : Environment{},
+                                        !rules->listen.empty()),
+                         disk);
   if (!loaded) return pass_on(loaded);
   Json asked{
       memory, disk,
       exchange.parameter("argv") ? argv_parameter(**arguments) : exchange.parameter("args").value_or("[]"),
       exchange.parameter("request").value_or(""), *generation};
-  // Stored fingerprints were made without the VM's name among the variables.
+  // Stored fingerprints were made without these two variables.
   Environment variables = loaded->program.environment;
   remove_variable(variables, kVmVariable);
+  remove_variable(variables, declared::kListensVariable);
   for (const std::string& variable : variables) asked.push_back(variable);
   if (source == Source::root) asked.push_back(url_escape(loaded->program.name));
   if (*concurrency != 0) asked.push_back(*concurrency);

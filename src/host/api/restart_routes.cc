@@ -10,8 +10,10 @@
 #include "files/parcel.h"
 #include "host/api/forward.h"
 #include "host/api/levels.h"
+#include "host/api/network_change.h"
 #include "host/api/program_json.h"
 #include "host/api/question.h"
+#include "host/api/release_terms.h"
 #include "host/api/root_program.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
@@ -79,9 +81,11 @@ std::string digest_of(const NewProgram& with) {
 
 // With the settings that 0.5.0 left out.
 uint64_t full_hash_of(const Exchange& exchange, const NewProgram& with) {
-  const uint64_t id =
+  uint64_t id =
       hash64(encode(std::vector{exchange.parameter("whole_root"), exchange.parameter("own_grace_ms")}),
              hash_of(exchange, with.program, digest_of(with)));
+  if (exchange.parameter("listen") || exchange.parameter("connect"))
+    id = hash64(encode(std::vector{exchange.parameter("listen"), exchange.parameter("connect")}), id);
   // Without this it is the id that a host of 0.6.0 gives the same request.
   const std::optional<std::string> safe_to_end = exchange.parameter("safe_to_end");
   return safe_to_end ? hash64(encode(*safe_to_end), id) : id;
@@ -194,8 +198,8 @@ Duration longest_time(const RestartRequest& request) {
          3 * std::max(request.with.up_after, request.with.start_within);
 }
 
-void send(const Services& services, const Exchange& exchange, const VmRecord& record,
-          RestartRequest request) {
+void send(const Services& services, const Exchange& exchange, const VmRecord& record, RestartRequest request,
+          const std::vector<std::string>& tightened = {}) {
   const Result<uint64_t> id = id_of(services.node, exchange, record.id, request);
   if (!id) return exchange.refuse(id.error());
   request.id = *id;
@@ -203,7 +207,16 @@ void send(const Services& services, const Exchange& exchange, const VmRecord& re
     if (const auto grace = declared::grace((*old)->environment)) request.grace = *grace;
   }
   if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
-  const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
+  request.hostnames = terms_to_keep(services, record.id);
+  const auto reply = exchange.then([&services, exchange, record, tightened] {
+    // The restart may have changed its rules.
+    const VmRecord* known = services.node.known_record(record.name);
+    VmRecord now = record;
+    if (known != nullptr && known->id == record.id) now.goal.network = known->goal.network;
+    Json answer = record_json(now);
+    if (!tightened.empty()) answer["tightened_hostnames"] = tightened;
+    exchange.reply(answer);
+  });
   services.node.restart(record.id, request, while_holding<void>(services, reply, longest_time(request)));
 }
 
@@ -219,8 +232,34 @@ void go_back(const Services& services, const Exchange& exchange, const VmRecord&
             check_outlets(release->program.environment, services.config, services.https.names());
         !known)
       return exchange.refuse(known.error());
+    // A rollout sees to the hostnames itself, and a late repeat must change nothing.
+    const Result<uint64_t> id = id_of(services.node, exchange, record.id, request);
+    if (id && !services.node.knows_restart(record.id, *id) && !request.probes && !request.rollout) {
+      const auto go_on = [=, &services](const std::vector<std::string>& tightened) {
+        send(services, exchange, record, request, tightened);
+      };
+      return tighten_for(services, record.id, release->hostnames, exchange.then(go_on));
+    }
   }
   send(services, exchange, record, request);
+}
+
+// What the request's parameters are to change.
+Environment environment_before(const Exchange& exchange, const Environment& old,
+                               const network::Rules& rules) {
+  return exchange.parameter("kind") ? with_listening(old, !rules.listen.empty()) : old;
+}
+
+void check_and_send(const Services& services, const Exchange& exchange, const VmRecord& record,
+                    const RestartRequest& request, const NetworkChange& network) {
+  const Environment& environment = request.with.program.environment;
+  check_outlets_level(services, environment, exchange.then([=, &services] {
+    const auto checked = exchange.then([=, &services] { send(services, exchange, record, request); });
+    if (!request.rules) return checked(Result<>());
+    check_release_rules_level(services, exchange.then([=, &services] {
+      check_network(services, network, record.goal.network, request.with.program.environment, checked);
+    }));
+  }));
 }
 
 void restart_here(const Services& services, const Exchange& exchange, const VmRecord& record,
@@ -228,22 +267,26 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
   const Result<std::optional<Program>> old = services.node.program(record.id);
   if (!old) return exchange.refuse(old.error());
   request.old_environment = old->value_or(Program{}).environment;
+  const Result<NetworkChange> network = NetworkChange::read(exchange);
+  if (!network) return exchange.refuse(network.error());
+  const Result<network::Rules> rules = network->applied_to(record.goal.network);
+  if (!rules) return exchange.refuse(rules.error());
+  if (network->listen || network->connect) request.rules = *rules;
+  const Environment before = environment_before(exchange, request.old_environment, *rules);
   const RootHistory history = root_history(services, record.id);
   const bool brings_root = has_files(request.old_environment) && !exchange.request().body.empty();
   run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, history,
+                                                            before, network = *network,
                                                             arguments = std::move(arguments)]() mutable {
     Result<NewProgram> with = read_program(exchange, services.https.names(), arguments,
-                                           record.sizes.memory_pages, request.old_environment, {}, history);
+                                           record.sizes.memory_pages, before, {}, history);
     if (!with) return exchange.refuse(with.error());
     if (const Result<> known =
             check_outlets(with->program.environment, services.config, services.https.names());
         !known)
       return exchange.refuse(known.error());
     request.with = std::move(*with);
-    services.on_core([&services, exchange, record, request] {
-      check_outlets_level(services, request.with.program.environment,
-                          exchange.then([=, &services] { send(services, exchange, record, request); }));
-    });
+    services.on_core([=, &services] { check_and_send(services, exchange, record, request, network); });
   });
 }
 
@@ -279,8 +322,8 @@ void declare(const Services& services, const Exchange& original) {
       const Result<std::optional<Program>> program = services.node.program(record.id);
       if (!program) return exchange.refuse(program.error());
       const Environment old = program->value_or(Program{}).environment;
-      const Result<Environment> wanted =
-          exchange.still_wanted().and_then([&] { return redeclare(exchange, old); });
+      const Result<Environment> wanted = exchange.still_wanted().and_then(
+          [&] { return redeclare(exchange, environment_before(exchange, old, record.goal.network)); });
       if (!wanted) return exchange.refuse(wanted.error());
       const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
       services.node.declare(record.id, old, *wanted, while_holding<void>(services, reply));
@@ -307,7 +350,8 @@ void add_restart_routes(Router& router, const Services& services) {
                              "once",     "probe",        "kill",
                              "kind",     "run",          "reconciles",
                              "rollout",  "own_grace_ms", "safe_to_end",
-                             "keep",     "overwrite",    "old_restarts_settled"},
+                             "keep",     "overwrite",    "old_restarts_settled",
+                             "listen",   "connect"},
               .max_body = limits::kRootChanges});
 }
 

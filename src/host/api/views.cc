@@ -63,6 +63,7 @@ Json guest_json(const VmStatus& status) {
           {"program", status.program ? program_json(*status.program) : Json()},
           {"restarting", status.restarting.empty() ? Json() : Json(status.restarting)},
           {"restart_failure", status.restart_failure.empty() ? Json() : Json(status.restart_failure)},
+          {"restart_waits", status.restart_waits},
           {"in_doubt", status.in_doubt},
           {"has_paid", status.has_paid ? Json(*status.has_paid) : Json()},
           {"ever_paid", status.ever_paid ? Json(*status.ever_paid) : Json()},

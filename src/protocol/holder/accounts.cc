@@ -103,7 +103,7 @@ EndFacts Accounts::end_facts() const {
   const Environment& environment = state.program ? state.program->environment : kUnrecorded;
   declared::SafeToEnd safe_to_end = declared::safe_to_end(environment);
   // Keel cannot see the requests that come over TCP.
-  if (safe_to_end == declared::SafeToEnd::between_requests && !tenure_.record().goal.network.listen.empty())
+  if (safe_to_end == declared::SafeToEnd::between_requests && !tenure_.rules().listen.empty())
     safe_to_end = declared::SafeToEnd::undeclared;
   return {.has_paid = debts_.has_paid() || debts_.has_traffic(),
           .safe_to_end = safe_to_end,
@@ -117,14 +117,14 @@ EndFacts Accounts::end_facts() const {
           .is_stray = debts_.stray().is_set()};
 }
 
-EndVerdict Accounts::foresee_end() const {
+EndFacts Accounts::foresee_facts() const {
   EndFacts facts = end_facts();
   if (tenure_.serves_http()) {
     const std::optional<Vitals> vitals = guest_.vitals();
     facts.hides_unread = vitals && !vitals->owing.known;
     facts.has_unread = !vitals || debts_.seems_owed(vitals->owing);
   }
-  return judge_end(facts);
+  return facts;
 }
 
 std::optional<EndVerdict> Accounts::judge_end_at_rest() {

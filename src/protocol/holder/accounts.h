@@ -28,7 +28,9 @@ class Accounts {
   // and one that ends unasked answers for its whole life's.
   void note_ending(bool has_call_open);
   EndFacts end_facts() const;
-  EndVerdict foresee_end() const;  // Of a guest that is running, so the next instant may differ.
+  // These two are of a guest that is running, so the next instant may differ.
+  EndFacts foresee_facts() const;
+  EndVerdict foresee_end() const { return judge_end(foresee_facts()); }
   std::optional<EndVerdict> judge_end_at_rest();  // Nothing until its kernel's list has been read.
   // These two are for after such a verdict.
   DebtReport report_at_rest() const;

@@ -12,8 +12,7 @@ constexpr int kRunnerTries = 3;
 
 bool Guest::may_start() { return tenure_.context.now() >= start_after_ && tenure_.images_ready(); }
 
-MachineStart Guest::describe_start(std::vector<SwapNumbers> outlets) const {
-  const network::Rules& rules = tenure_.record().goal.network;
+MachineStart Guest::describe_start(std::vector<SwapNumbers> outlets, const network::Rules& rules) const {
   std::vector<uint16_t> ports(rules.listen.size());
   std::ranges::transform(rules.listen, ports.begin(), &network::ListenRule::port);
   return {.vm = tenure_.meta().vm,

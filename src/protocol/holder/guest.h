@@ -15,7 +15,8 @@ class Guest {
   Run* run() const { return run_.get(); }
   bool runs() const { return run_ != nullptr; }
   bool may_start();
-  MachineStart describe_start(std::vector<SwapNumbers> outlets) const;  // For a trial too.
+  // For a trial too.
+  MachineStart describe_start(std::vector<SwapNumbers> outlets, const network::Rules& rules) const;
   // The machine has no inputs until `deliver_untaken`.
   void start(MachineStart start, std::function<void(Epoch)> on_epoch);
   // A quiet guest has seconds of work uncut, which is safe only if it will run again. So a machine that is

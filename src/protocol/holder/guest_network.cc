@@ -40,7 +40,7 @@ network::Device::Hooks GuestNetwork::hooks() {
 // Nothing of a drill's reaches the world, and a VM that is being imported has no state yet.
 const network::Rules& GuestNetwork::wanted_rules() const {
   static const network::Rules kNone;
-  const network::Rules& rules = tenure_.record().goal.network;
+  const network::Rules& rules = tenure_.rules();
   const DeviceState& state = tenure_.state();
   return rules.empty() || state.import.open || lineage::is_drill(state) || tcp_hold::in(state) ? kNone
                                                                                                : rules;
@@ -69,7 +69,7 @@ void GuestNetwork::tick(bool /*guest_runs*/) {
   follow_rules();
   device_->tick();
   // Of rules that are withheld it announces none, so that an edge can tell a tunnel why it is refused.
-  if (basis_.rules.empty() && !tenure_.record().goal.network.empty()) device_->announce_if_due();
+  if (basis_.rules.empty() && !tenure_.rules().empty()) device_->announce_if_due();
 }
 
 // The guest of a VM that is stopped or held runs only to end, and is given no more work.

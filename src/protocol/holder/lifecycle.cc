@@ -71,6 +71,7 @@ std::string Lifecycle::why_closed() const {
 void Lifecycle::advance(bool handing_over) {
   if (restart_) drive_restart(handing_over);
   tenure_.handing_over = handing_over;
+  if (!handing_over) rule_keeper_.advance();
   means_.installer.follow_policy();
   if (deletion_) deletion_->advance(handing_over);
   if (deletion_ && deletion_->is_over()) deletion_.reset();
@@ -103,6 +104,7 @@ void Lifecycle::describe(VmStatus& status) const {
   const bool awaits_first_start = in_phase(RestartPhase::starting) && !tenure_.record().goal.run;
   if (restart_ && !awaits_first_start && restart_->wait() != Restart::Wait::acknowledgement)
     status.restarting = boost::describe::enum_to_string(restart_->announced_phase(), "");
+  status.restart_waits = restart_ && restart_->wait() == Restart::Wait::program;
   if (!restart_ && !state.restarts.empty())
     status.restart_failure = first_sentence(state.restarts.back().failure);
 
@@ -155,12 +157,14 @@ Lifecycle::Description Lifecycle::describe_replacing() const {
   const bool rests = !means_.guest.runs();
   if (phase == RestartPhase::starting && !tenure_.record().goal.run && rests)
     return {VmState::stopped, kStoppedByOperator};
+  if (restart_->wait() == Restart::Wait::program && phase != RestartPhase::stopping)
+    return {VmState::starting, fmt::format("its program was not up in time. {}", kLeftToRun)};
   if (restart_->wait() == Restart::Wait::program) {
     return {VmState::starting,
             "its old program has outlasted its grace, and may be in the middle of a transfer; a restart with "
             "`--finish-within` kills it"};
   }
-  if (phase == RestartPhase::stopping && restart_->wait() == Restart::Wait::start && rests)
+  if (restart_->has_sent_sigterm() && restart_->wait() == Restart::Wait::start && rests)
     return {VmState::stopped, "its restart goes on once it is started"};
   return {.state = VmState::starting,
           .reason = phase <= RestartPhase::stopping ? "waiting for its old program to end"
@@ -171,6 +175,12 @@ Lifecycle::Description Lifecycle::describe_replacing() const {
 
 Lifecycle::Description Lifecycle::describe_exited(const VmStatus& status) const {
   const std::string exit = to_string(*tenure_.state().exit);
+  if (status.program && status.program->withdrawn && !status.in_doubt) {
+    return {
+        VmState::exited,
+        fmt::format("its run {} was withdrawn before it began, and starts only if a restart brings it again",
+                    status.program->run)};
+  }
   if (status.in_doubt) return {VmState::exited, fmt::format("the guest {} {}", exit, kMayBeUnfinished)};
   if (status.program && status.program->not_run && !status.program->run.empty()) {
     return {VmState::exited, fmt::format("its run {} had started before and {}, so it was not run again",

@@ -4,6 +4,7 @@
 #include "protocol/holder/deletion.h"
 #include "protocol/holder/means.h"
 #include "protocol/holder/restart.h"
+#include "protocol/holder/rule_keeper.h"
 
 namespace keel {
 
@@ -71,6 +72,7 @@ class Lifecycle {
   // lifecycle_requests.cc
   Result<> check_open_to_change() const;
   Result<Release> choose_release(const RestartRequest& request) const;
+  bool repeats_present_run(const RestartRequest& request, const Release& current) const;
   Result<> name_run(Release& job, const std::string& name);
   Result<> may_name_run(const std::string& name) const;
 
@@ -78,6 +80,7 @@ class Lifecycle {
   Tenure& tenure_ = means_.tenure;
   std::unique_ptr<Restart> restart_;
   std::optional<Deletion> deletion_;
+  RuleKeeper rule_keeper_{tenure_, means_.output};
 };
 
 }  // namespace keel

@@ -53,6 +53,7 @@ Result<> Lifecycle::check_open_to_change() const {
 
 void Lifecycle::begin_restart(RestartRequest request, Callback<> done) {
   drop_restart_if_over();
+  done = rule_keeper_.once_written(std::move(done));
   const DeviceState& state = tenure_.state();
   // One whose program has begun can have a record before it has ended.
   const bool under_way = restart_ && restart_->id() == request.id && state.halted.empty();
@@ -90,8 +91,10 @@ void Lifecycle::begin_restart(RestartRequest request, Callback<> done) {
   // A release that stays ended is loaded again only to get its files.
   const bool is_done =
       current && (is_job || has_finished(*current, state.exit)) && request.file_choices.empty();
-  if (!request.probes && current && request.back == current->number && (!state.exit || is_done) &&
-      (!restart_ || in_phase(starting))) {
+  const bool has_it_already =
+      current && (request.back ? request.back == current->number && (!state.exit || is_done)
+                               : repeats_present_run(request, *current));
+  if (!request.probes && has_it_already && (!restart_ || in_phase(starting))) {
     tenure_.journal.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
     return means_.output.commit_change({}, std::move(done));
   }
@@ -107,6 +110,15 @@ void Lifecycle::begin_restart(RestartRequest request, Callback<> done) {
   tenure_.wake();
 }
 
+// Such a restart could only kill the run that it asks for.
+bool Lifecycle::repeats_present_run(const RestartRequest& request, const Release& current) const {
+  const Program& program = request.with.program;
+  const std::optional<std::string> run = declared::run(program.environment);
+  return run && !tenure_.state().exit && is_same_release(current, {.program = program, .run = *run}) &&
+         declared::all_in(program.environment) == declared::all_in(current.program.environment) &&
+         !(request.rules && RuleChange::between(tenure_.rules(), *request.rules));
+}
+
 bool Lifecycle::knows_restart(uint64_t id) const {
   return (restart_ && restart_->id() == id) || past_restarts::find(tenure_.state(), id);
 }
@@ -117,8 +129,14 @@ Result<Release> Lifecycle::choose_release(const RestartRequest& request) const {
     const Release* found = all.find(*request.back);
     if (found == nullptr) return fail(Errc::conflict, "the VM does not keep release {}", *request.back);
     Release old = *found;
-    if (all.current && old.number == all.current->number)
+    old.not_run = !old.run.empty();
+    old.hostnames.clear();
+    if (all.current && old.number == all.current->number) {
       old.finished = has_finished(old, tenure_.state().exit);
+    } else {
+      old.rules =
+          all.current && all.current->rules ? std::optional(all.current->rules->reversed()) : std::nullopt;
+    }
     // A probe changes nothing, and is not to fail for want of a choice.
     const FileChoices choices = request.probes ? FileChoices{.keep = {"/"}} : request.file_choices;
     remove_variable(old.program.environment, kFileChoicesVariable);
@@ -148,10 +166,21 @@ Result<Release> Lifecycle::choose_release(const RestartRequest& request) const {
                   "the program is a job, which the VM may have run before, so a rollout starts it only for a "
                   "new `run`. If it is no job, give it `kind = \"worker\"`");
     }
+    if (request.once && all.current && runs::may_mean_past_run(*all.current, with.program)) {
+      return fail(
+          Errc::conflict, reason::kJobHasRun,
+          "the program has had a run without a name, so {} may be that run or a new one. Name the run "
+          "that it has had with `keel vm set --run`",
+          *name);
+    }
     next.run = name.value_or(runs::name_for(next.number));
     if (const Result<> allowed = may_name_run(next.run); !allowed) return pass_on(allowed);
   }
-  if (all.current && is_same_release(*all.current, next)) next.number = all.current->number;
+  if (request.rules) next.rules = RuleChange::between(tenure_.rules(), *request.rules);
+  if (all.current && is_same_release(*all.current, next) && !next.rules) {
+    next.number = all.current->number;
+    next.rules = all.current->rules;
+  }
   return next;
 }
 
@@ -163,7 +192,7 @@ Result<> Lifecycle::may_name_run(const std::string& name) const {
 
 // For the current release, whose run has no name from an operator yet.
 Result<> Lifecycle::name_run(Release& job, const std::string& name) {
-  if (!runs::is_unnamed(name) && runs::end_of(tenure_.state(), name))
+  if (!runs::is_unnamed(name) && name != job.last_run && runs::end_of(tenure_.state(), name))
     return fail(Errc::conflict, "the VM has had another run named {}", name);
   return may_name_run(name).map([&] {
     job.run = name;
@@ -183,7 +212,7 @@ void Lifecycle::declare(const Environment& seen, const Environment& wanted, Call
     return done(fail(Errc::unavailable, "a restart has just changed the VM's environment"));
   if (restart_ && (is_restarting() || restart_->phase() < starting)) return done(already_restarting());
   if (declared::safe_to_end(wanted) == declared::SafeToEnd::between_requests &&
-      !tenure_.record().goal.network.listen.empty())
+      !tenure_.rules().listen.empty())
     return done(fail(Errc::conflict,
                      "a VM with --listen cannot be safe to end between-requests, since Keel "
                      "does not see the requests that come over TCP"));
@@ -191,7 +220,7 @@ void Lifecycle::declare(const Environment& seen, const Environment& wanted, Call
   Release& current = *all.current;
   const std::optional<std::string> run = declared::run(wanted);
   if (!declared::counts_as_job(wanted)) {
-    current.run.clear();
+    if (!current.run.empty()) current.last_run = std::exchange(current.run, {});
     current.not_run = false;
   } else if (current.run.empty() || (run && runs::is_unnamed(current.run))) {
     if (const Result<> named = name_run(current, run.value_or(runs::name_for(current.number))); !named)
@@ -217,6 +246,11 @@ void Lifecycle::resume_restart() {
   // Only a damaged import can claim these.
   const bool between_programs = progress->phase == staging || progress->phase == failed;
   if (!holds(tenure_.meta().sizes, progress->sizes) || (between_programs && !tenure_.state().exit)) return;
+  // Up to 0.7.0 a restart did not note that it goes back to a job.
+  const std::optional<Release> previous = releases_in(tenure_.state()).previous;
+  if (Release& next = progress->next;
+      previous && previous->number == next.number && progress->phase <= staging)
+    next.not_run = declared::counts_as_job(next.program.environment);
   restart_ = std::make_unique<Restart>(means_, std::move(*progress));
 }
 

@@ -45,7 +45,7 @@ void Primary::drive_guest() {
 }
 
 void Primary::start_guest() {
-  MachineStart start = guest_.describe_start(streams_.numbers(state().outlets));
+  MachineStart start = guest_.describe_start(streams_.numbers(state().outlets), tenure_.rules());
   if (Restart* restart = lifecycle_.restart()) restart->prepare(start);
   guest_.start(std::move(start), [this](Epoch epoch) { on_epoch(std::move(epoch)); });
   accounts_.guest_started();

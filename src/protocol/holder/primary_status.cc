@@ -8,6 +8,7 @@
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/releases/rollout_mark.h"
+#include "protocol/releases/runs.h"
 
 namespace keel {
 
@@ -99,8 +100,11 @@ void Primary::describe_program(VmStatus& status) const {
   status.program->release = all.current ? all.current->number : 0;
   status.program->kept = all.current && all.current->kept();
   status.program->knows_root = all.current && all.current->knows_root;
-  status.program->run = all.current ? all.current->run : "";
-  status.program->not_run = status.exit && all.current && all.current->not_run;
+  if (all.current && declared::counts_as_job(program->environment)) {  // One of 0.6.0 may have no name yet.
+    status.program->run = all.current->run.empty() ? runs::name_for(all.current->number) : all.current->run;
+    status.program->withdrawn = runs::is_withdrawn(state(), *all.current);
+  }
+  status.program->not_run = status.exit && all.current && all.current->not_run && !status.program->withdrawn;
   status.in_doubt = status.exit && all.current && all.current->in_doubt && status.program->kind.empty();
 }
 

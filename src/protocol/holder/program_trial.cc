@@ -1,6 +1,9 @@
 #include "protocol/holder/program_trial.h"
 
 #include "protocol/calls/call_text.h"
+#include "protocol/network/batch.h"
+#include "protocol/network/filter.h"
+#include "protocol/network/guest_notes.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
 #include "protocol/wire/submission.h"
@@ -16,6 +19,15 @@ constexpr Pace kFreePace{.epochs = UINT64_MAX, .bytes = UINT64_MAX, .epoch_bytes
 
 std::string_view last_words_of(std::string_view console) {
   return console.substr(console.size() - std::min(console.size(), kLastWords));
+}
+
+// A kernel also tells of its program's end, which is no use of the network.
+bool reaches_out(const Bytes& batch) {
+  namespace notes = network::guest_notes;
+  for (std::string_view rest = batch.view(); const auto record = network::take_record(rest);) {
+    if (notes::read<notes::Lookup>(*record) || network::read_departure(*record)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -71,6 +83,19 @@ void ProgramTrial::launch() {
   run_ = {};
   run_.awaits_files = program_.files.has_value();
   machine_ = machines_.start(start_);
+  if (address_ != 0) tell_address();
+}
+
+void ProgramTrial::let_dial(network::Ipv4 address) {
+  address_ = address;
+  tell_address();
+}
+
+void ProgramTrial::tell_address() {
+  std::string batch;
+  network::add_record(batch,
+                      network::guest_notes::bytes_of(network::guest_notes::Resumed{.address = address_}));
+  machine_->deliver_packets(Bytes(std::move(batch)));
 }
 
 std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time lease_deadline,
@@ -115,6 +140,7 @@ void ProgramTrial::on_epoch(Epoch epoch) {
   if (const auto verdict = run_.probed ? judge_probe(epoch) : std::nullopt) return decide_and_wake(*verdict);
   if (const auto verdict = run_.unhealthy ? judge_health(epoch) : std::nullopt)
     return decide_and_wake(*verdict);
+  if (address_ != 0 && !epoch.packets.empty() && reaches_out(epoch.packets)) return decide_and_wake({});
   if (epoch.exit) {
     const std::string why = run_.awaits_files ? to_string(*epoch.exit) + " before it was up"
                                               : why_not_up(program_.program, *epoch.exit);

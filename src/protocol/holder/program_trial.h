@@ -41,11 +41,15 @@ class ProgramTrial {
   std::optional<Verdict> advance(Duration leased, Time lease_deadline, const Room& room);
   // Has a service's rehearsal go on until it has answered one request. See kFailsProbe.
   void probe() { probes_ = true; }
+  // Gives a rehearsal this address. No peer answers there, so it passes at the program's first dial or
+  // look-up.
+  void let_dial(network::Ipv4 address);
   // The old program has changed more than a snapshot holds, so a failure says nothing of the new one.
   bool lost_its_disk() const { return start_.disk && start_.disk->lapsed(); }
 
  private:
   void launch();
+  void tell_address();
   void on_epoch(Epoch epoch);
   void answer(const GuestSwap& swap);
   static std::optional<Verdict> judge_probe(const Epoch& epoch);
@@ -93,6 +97,7 @@ class ProgramTrial {
   Commit commit_;
   Pretence pretence_ = Pretence::all_made;
   bool probes_ = false;
+  network::Ipv4 address_ = 0;
   Run run_;
   std::optional<Verdict> verdict_;
   std::unique_ptr<Machine> machine_;

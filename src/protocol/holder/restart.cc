@@ -41,7 +41,8 @@ Restart::Restart(const Means& means, RestartRequest request, Release next, std::
                       .grace = request.grace,
                       .spares_requests = request.spares_requests,
                       .spares_swaps = request.spares_swaps,
-                      .kills = request.kills}) {
+                      .kills = request.kills,
+                      .hostnames = std::move(request.hostnames)}) {
   earlier_ = std::move(earlier);
   probes_ = request.probes;
   if (!request.back) with_ = std::move(request.with);
@@ -58,9 +59,21 @@ Duration Restart::now() const { return tenure_.leased_time.now(); }
 const DeviceState& Restart::devices() const { return tenure_.state(); }
 bool Restart::vm_is_stopped() const { return !tenure_.record().goal.run || call_hold::in(devices()); }
 
+network::Rules Restart::next_rules() const {
+  const Release& next = progress_.next;
+  const std::optional<Release> current = releases_in(devices()).current;
+  const bool changes = next.rules && !(current && current->number == next.number);
+  return changes ? next.rules->applied_to(tenure_.rules()) : tenure_.rules();
+}
+
 bool Restart::pauses_old_program() const {
   const auto* state = std::get_if<Rehearsing>(&state_);
   return state != nullptr && state->pauses_old;
+}
+
+bool Restart::has_sent_sigterm() const {
+  return phase() == stopping ||
+         ((phase() == starting || phase() == reverting) && tenure_.debts.had_sigterm());
 }
 
 void Restart::add_waiter(Callback<> done) {
@@ -129,7 +142,7 @@ void Restart::enter(RestartPhase phase, Bytes changes) {
   since_ = heard_outlet_ = now();
   wait_ = Wait::nothing;
   become(first_state());
-  if (phase == stopping && !devices().exit) accounts_.note_ending(means_.calls.has_callers());
+  if (phase == stopping && !devices().exit) note_sigterm(verdict_);
   if (phase >= finishing) record_progress();
   if (tenure_.journal.changed()) output_.cut(std::move(changes));
 }
@@ -141,12 +154,13 @@ bool Restart::replace_earlier() {
     return false;
   }
   const std::unique_ptr<Restart> earlier = std::move(earlier_);
-  const bool sent_term = earlier->phase() == stopping;
+  const bool sent_term = earlier->has_sent_sigterm();
   if (sent_term) progress_.stops_for = earlier->progress_.stops_for.value_or(earlier->id());
   if (earlier->phase() == reverting) {
     earlier->settle(keeps_old_program(earlier->progress_.failure));
   } else {
-    earlier->settle(sent_term ? fail(Errc::conflict, "a later restart took its place") : Result<>());
+    const bool has_failed = sent_term || earlier->wait() == Wait::program;
+    earlier->settle(has_failed ? fail(Errc::conflict, "a later restart took its place") : Result<>());
   }
   return true;
 }
@@ -192,13 +206,9 @@ void Restart::step(Rehearsing& state) {
   }
   if (probes_ && http_guest::port_in(next.program.environment) == 0)
     return give_up(fail(Errc::conflict, "only a service can be probed"));
-  // A rehearsal has no network, so a program that needs its peers would fail there.
-  if (!tenure_.record().goal.network.connect.empty()) {
-    if (probes_) return give_up(fail(Errc::conflict, "a VM with --connect cannot be probed"));
-    if (std::exchange(with_->up_after, {}) != Duration{})
-      tenure_.journal.record(
-          device::Printed{"keel: the next program is not rehearsed, since the VM has --connect\n"});
-  }
+  // A rehearsal reaches no peer, so a request that needs one would fail there.
+  if (probes_ && !next_rules().connect.empty())
+    return give_up(fail(Errc::conflict, "a VM with --connect cannot be probed"));
   // It will not run. Its work may be gone, so a rehearsal could fail.
   if (stays_ended(devices(), next)) with_->up_after = {};
   if (with_->up_after == Duration{} && !with_->files) return enter(storing);
@@ -227,13 +237,15 @@ void Restart::step(Rehearsing& state) {
 
 void Restart::begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClock clock) {
   const Environment& environment = progress_.next.program.environment;
-  MachineStart start = guest_.describe_start(means_.streams.numbers(outlets_in(environment)));
+  MachineStart start = guest_.describe_start(means_.streams.numbers(outlets_in(environment)), next_rules());
   start.sizes = progress_.sizes;
   start.disk = std::move(disk);
   if (clock.wall_ns != 0) start.clock = clock;
   work_.trial = std::make_unique<ProgramTrial>(tenure_.context, std::move(start), *with_,
                                                Secrets(devices(), environment), tenure_.on_wake);
   if (probes_) work_.trial->probe();
+  if (const network::Rules rules = next_rules(); !rules.connect.empty())
+    work_.trial->let_dial(rules.guest_address());
 }
 
 // One part at a time, so that the old program's own checkpoints never wait behind much.

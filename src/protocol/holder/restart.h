@@ -2,9 +2,10 @@
 //
 // Invariants:
 // - Before `stopping`, the old program has noticed nothing. After it, its memory is never resumed.
-// - `stopping` begins at a checkpoint at which the old program's end would be clean (clean_end.h), unless it
-// is
-//   safe to end on exit, the next one reconciles or the operator has said otherwise.
+// - A program gets SIGTERM at a checkpoint at which its end would be clean (clean_end.h), unless it is safe
+// to
+//   end on exit, the next one reconciles or the operator has said otherwise. That holds for the old program,
+//   and for a new one that is not up in time.
 // - All that the old program does until it ends is committed, its last epoch too, so no step can lose a
 //   confirmed write.
 // - A phase is committed together with what it changes, so a later holder goes on from it.
@@ -25,13 +26,17 @@ inline constexpr std::string_view kHeldForDebts =
     "it does not start until the swaps that the program before it was owed are acknowledged; see `keel vm "
     "swaps`";
 
+inline constexpr std::string_view kLeftToRun =
+    "It was left to run, since it may be in the middle of a transfer; a restart with `--finish-within` ends "
+    "it";
+
 class Restart {
  public:
   // What it cannot go on without. A restart that waits may be moved, or give way to a later one.
   enum class Wait : uint8_t {
     nothing,
     start,            // The VM is stopped.
-    program,          // The old program has outlasted its grace, and must not be killed.
+    program,          // A program has outlasted its grace or its time to start, and must not be ended.
     acknowledgement,  // The new program is loaded, and the old one ended with outcomes owed.
   };
   enum class Wish : uint8_t { follows_goal, runs, rests };
@@ -47,6 +52,7 @@ class Restart {
   bool holds_requests() const { return phase() >= RestartPhase::finishing || earlier_; }
   bool has_trial() const { return work_.trial != nullptr; }
   bool pauses_old_program() const;
+  bool has_sent_sigterm() const;  // To the program that the VM has now.
 
   void add_waiter(Callback<> done);
   void take_program(RestartRequest repeat);  // A later holder has it only from a repeat of the request.
@@ -95,11 +101,7 @@ class Restart {
     std::vector<Epoch> epochs;
     bool needs_swap = false;
   };
-  struct Stopping {
-    std::optional<Duration> overdue_since;
-    Duration looks_at{};  // For a moment at which to kill it.
-    bool judges = false;  // It rests for that.
-  };
+  struct Stopping {};
   struct Staging {};
   struct Starting {};
   struct Failed {
@@ -120,11 +122,18 @@ class Restart {
     uint64_t answered = 0;   // Swaps.
     bool by_kernel = false;  // Else the program just ends where it is.
   };
+  // For a moment at which a program that is overdue may be ended.
+  struct Vigil {
+    std::optional<Duration> since;
+    Duration looks_at{};
+    bool judges = false;  // It rests for that.
+  };
   // What the present state has in hand. A later holder begins it again.
   struct Work {
     std::unique_ptr<ProgramTrial> trial;
     bool asked = false;  // For a snapshot or an image, which `life_` guards.
     bool overdue = false;
+    Vigil vigil;
     std::optional<Kill> kill;
   };
 
@@ -132,6 +141,7 @@ class Restart {
   Duration now() const;  // It stands still while the holder has no lease. All times here are by it.
   const DeviceState& devices() const;
   bool vm_is_stopped() const;
+  network::Rules next_rules() const;  // Until the next release is installed.
   State first_state() const;
   void become(State state);
   void enter(RestartPhase phase, Bytes changes = {});
@@ -161,23 +171,28 @@ class Restart {
   bool has_requests_to_finish() const;
   std::pair<uint64_t, uint64_t> count_swaps() const;
   bool outlet_is_silent();
-  bool is_forced() const { return !progress_.spares_swaps || progress_.kills; }
+  bool is_forced() const;
+  bool successor_reconciles() const;
   bool needs_clean_end() const;
   Result<> refuse_undeclared() const;
   Result<> refuse_unclean(EndVerdict verdict) const;
   Result<> check_outlets() const;
   Result<> may_end_program(EndVerdict verdict) const;
   bool may_run_to_end() const;
-  bool is_time_to_kill(Stopping& state);
+  void note_sigterm(EndVerdict verdict);
+  bool is_time_to_kill(Duration grace);
+  std::optional<EndVerdict> await_verdict(const std::function<bool(EndVerdict)>& suffices);
   bool may_kill(EndVerdict verdict) const;
   bool is_overdue(Duration limit);
   bool kill_program(const std::string& why);
+  bool end_late_program(const Release& release, const std::string& why);
 
   // restart_starting.cc
   void step(Staging& state);
   void step(Starting& state);
   void step(Failed& state);
   void step(Reverting& state);
+  void change_rules(const RuleChange& change);
   void install_next(const Result<Bytes>& image);
   std::optional<Result<>> lay_files(const NewProgram& with, ImageSizes sizes);
   std::optional<GuestExit> old_release_stays_ended() const;
@@ -199,8 +214,9 @@ class Restart {
   std::optional<NewProgram> with_;
   std::vector<Callback<>> waiters_;
   std::unique_ptr<Restart> earlier_;
-  bool probes_ = false;   // As in RestartRequest.
-  size_t abandoned_ = 0;  // Requests that the old program left open.
+  EndVerdict verdict_ = EndVerdict::clean;  // Of the old program, as it was last judged.
+  bool probes_ = false;                     // As in RestartRequest.
+  size_t abandoned_ = 0;                    // Requests that the old program left open.
   Duration heard_outlet_{};
 };
 

@@ -1,4 +1,6 @@
 // How a restart starts the new program, or else the old release again: the phases from `staging` on.
+#include <csignal>
+
 #include "protocol/devices/console.h"
 #include "protocol/devices/streams.h"
 #include "protocol/holder/restart.h"
@@ -16,7 +18,7 @@ namespace {
 
 // Of the release that a restart has replaced. `old_exit` is as in RestartProgress.
 bool is_in_doubt(const Release& old, const std::optional<GuestExit>& old_exit) {
-  return old.in_doubt || (!old.run.empty() && !old_exit);
+  return old.in_doubt || (declared::counts_as_job(old.program.environment) && !old_exit);
 }
 
 }  // namespace
@@ -46,6 +48,12 @@ void Restart::step(Staging&) {
     *laid ? install_next(with_->image) : fall_back(laid->error().message);
 }
 
+void Restart::change_rules(const RuleChange& change) {
+  std::vector<RuleChange> changes = rule_changes::in(devices());
+  changes.push_back(change);
+  tenure_.journal.record(rule_changes::as_event(std::move(changes)));
+}
+
 void Restart::install_next(const Result<Bytes>& image) {
   if (!image) return fall_back("the new program cannot be loaded: " + image.error().message);
   Journal& journal = tenure_.journal;
@@ -54,11 +62,13 @@ void Restart::install_next(const Result<Bytes>& image) {
   const std::optional<GuestExit> ended = stays_ended(devices(), next);
   means_.installer.reset_policy();
   journal.record(pin(progress_.sizes));
+  if (const auto change = RuleChange::between(tenure_.rules(), next_rules())) change_rules(*change);
   Releases all = progress_.before;
   if (all.current && all.current->number != next.number) {
     Release& old = all.previous.emplace(std::move(*all.current));
     old.finished = has_finished(old, progress_.old_exit);
     old.in_doubt = is_in_doubt(old, progress_.old_exit);
+    old.hostnames = progress_.hostnames;
   }
   all.current = next;
   all.current->in_doubt = ended && next.in_doubt;
@@ -66,7 +76,8 @@ void Restart::install_next(const Result<Bytes>& image) {
   all.current->finished = false;
   all.last_number = std::max(all.last_number, next.number);
   journal.record(as_event(all));
-  if (!next.run.empty()) journal.record(runs::as_event(next.run, ended));
+  // A run that never began keeps its name free.
+  if (!next.run.empty() && !next.not_run) journal.record(runs::as_event(next.run, ended));
   Bytes changes = means_.installer.install(next.program, next.up_after, *image,
                                            fmt::format("{} requests abandoned", abandoned_));
   if (ended) journal.record(device::Ended{ended});
@@ -82,8 +93,8 @@ std::optional<Result<>> Restart::lay_files(const NewProgram& with, ImageSizes si
     // The kernel grows the file system to this disk, so the old release must have it too if this one fails.
     if (const ImageSizes old = tenure_.guest_sizes(); old.disk_pages < sizes.disk_pages)
       tenure_.journal.record(pin({old.memory_pages, sizes.disk_pages}));
-    MachineStart machine =
-        guest_.describe_start(means_.streams.numbers(outlets_in(with.program.environment)));
+    MachineStart machine = guest_.describe_start(means_.streams.numbers(outlets_in(with.program.environment)),
+                                                 phase() == staging ? next_rules() : tenure_.rules());
     machine.sizes = sizes;
     const auto commit = [&means = means_](Bytes changes, const std::string& console) {
       means.console.print(console, {}, true);
@@ -112,14 +123,14 @@ bool Restart::awaits_acknowledgement() {
 // Nothing while the release is starting. Then why it failed, or an empty text. A stopped VM's cannot be
 // judged.
 std::optional<std::string> Restart::start_verdict(const Release& release) {
-  if (!work_.kill) {
+  if (!work_.kill && !has_sent_sigterm()) {
     if (devices().exit) return why_not_up(release.program, *devices().exit);
     if (!devices().up_after || vm_is_stopped()) return "";
     if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within))
       return std::nullopt;
   }
   const std::string why = why_not_up(release.program, release.start_within);
-  if (!devices().exit && !kill_program(why)) return std::nullopt;
+  if (!devices().exit && !end_late_program(release, why)) return std::nullopt;
   return why;
 }
 
@@ -127,7 +138,7 @@ void Restart::step(Starting&) {
   if (awaits_acknowledgement()) return;
   Journal& journal = tenure_.journal;
   // A stopped VM's restart has done what it can, but must still go back if the program fails once started.
-  if (vm_is_stopped() && devices().up_after && !devices().exit) {
+  if (vm_is_stopped() && devices().up_after && !devices().exit && !has_sent_sigterm()) {
     wait_ = Wait::start;
     if (std::ranges::count(devices().restarts, id(), &device::Restarted::id) == 0)
       journal.record(device::Restarted{id()});
@@ -152,7 +163,9 @@ void Restart::fall_back(const std::string& why) {
 std::optional<GuestExit> Restart::old_release_stays_ended() const {
   const Release& old = *progress_.before.current;
   if (declared::is_worker(old.program.environment)) return std::nullopt;
-  return old.run.empty() ? progress_.old_exit : runs::end_of(devices(), old.run);
+  if (!declared::counts_as_job(old.program.environment)) return progress_.old_exit;
+  // A run that never began has no end on record, and nor has one that a restart of 0.6.0 has ended.
+  return runs::end_of(devices(), old.run).value_or(progress_.old_exit.value_or(GuestExit{.signal = SIGKILL}));
 }
 
 void Restart::step(Failed& state) {
@@ -179,6 +192,8 @@ void Restart::step(Failed& state) {
   if (ended && old->program.has_root() && !lay_files(*state.old_release, sizes)) return;
   means_.installer.reset_policy();
   progress_.before.current->in_doubt = ended && is_in_doubt(*old, progress_.old_exit);
+  if (const auto left = releases_in(devices()).current; left && left->number != old->number && left->rules)
+    change_rules(left->rules->reversed());
   Releases all = progress_.before;
   all.last_number = releases_in(devices()).last_number;  // A number never means two releases.
   tenure_.journal.record(as_event(all));

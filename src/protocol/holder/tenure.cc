@@ -3,6 +3,7 @@
 #include "protocol/calls/call_book.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/releases/guest_sizes.h"
+#include "protocol/releases/rule_changes.h"
 
 namespace keel {
 
@@ -19,6 +20,11 @@ bool Tenure::is_let_run() const {
 bool Tenure::serves_http() const {
   const std::optional<Program>& program = state().program;
   return program && http_guest::port_in(program->environment) != 0;
+}
+
+const network::Rules& Tenure::rules() const {
+  if (!rule_changes::any_in(state())) return record().goal.network;
+  return changed_rules = rule_changes::apply(rule_changes::in(state()), record().goal.network);
 }
 
 ImageSizes Tenure::guest_sizes() const { return pinned_sizes(state()).value_or(meta().sizes).of_guest(); }

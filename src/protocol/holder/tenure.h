@@ -40,6 +40,8 @@ struct Tenure {
   // The VM is not stopped, and its program is not held back.
   bool is_let_run() const;
   bool serves_http() const;
+  // The TCP rules of its present program, until the next call. Those in the record may be a release behind.
+  const network::Rules& rules() const;
   ImageSizes guest_sizes() const;
   // The image files hold everything, as a machine needs. If they do not, they soon will.
   bool images_ready();
@@ -54,6 +56,7 @@ struct Tenure {
   Debts debts{journal};
   LeasedClock leased_time;
   bool handing_over = false;
+  mutable network::Rules changed_rules;  // Only for `rules`.
 };
 
 }  // namespace keel

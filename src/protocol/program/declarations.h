@@ -16,6 +16,8 @@ inline constexpr const char* kRunVariable = "KEEL_RUN";  // Only a name that the
 inline constexpr const char* kReconcilesVariable = "KEEL_RECONCILES";
 inline constexpr const char* kGraceVariable = "KEEL_GRACE_MS";
 inline constexpr const char* kSafeToEndVariable = "KEEL_SAFE_TO_END";
+// It was given no kind while its VM had a `listen` rule. That makes it no job, and no declared worker either.
+inline constexpr const char* kListensVariable = "KEEL_LISTENS";
 
 // The kinds of a program without a port.
 inline constexpr std::string_view kJob = "job";        // Each of its runs starts at most once.
@@ -56,7 +58,7 @@ inline SafeToEnd safe_to_end(const Environment& environment) {
 inline bool counts_as_job(const Environment& environment) {
   if (const std::string given = kind(environment); !given.empty()) return given == kJob;
   return http_guest::port_in(environment) == 0 && restart_policy::of(environment) == restart_policy::kNever &&
-         !variable_in(environment, kSafeToEndVariable);
+         !variable_in(environment, kSafeToEndVariable) && !variable_in(environment, kListensVariable);
 }
 
 // How long it may need after SIGTERM, whatever comes to replace it.
@@ -67,12 +69,17 @@ inline std::optional<std::chrono::milliseconds> grace(const Environment& environ
   return std::chrono::milliseconds(ms);
 }
 
-inline void remove_all(Environment& environment) {
-  std::erase_if(environment, [](const std::string& text) {
-    const std::string_view name = std::string_view(text).substr(0, text.find('='));
-    return name == kKindVariable || name == kRunVariable || name == kReconcilesVariable ||
-           name == kGraceVariable || name == kSafeToEndVariable;
-  });
+inline bool is_declaration(std::string_view text) {
+  const std::string_view name = text.substr(0, text.find('='));
+  return name == kKindVariable || name == kRunVariable || name == kReconcilesVariable ||
+         name == kGraceVariable || name == kSafeToEndVariable || name == kListensVariable;
+}
+
+inline void remove_all(Environment& environment) { std::erase_if(environment, is_declaration); }
+
+inline Environment all_in(Environment environment) {
+  std::erase_if(environment, [](const std::string& text) { return !is_declaration(text); });
+  return environment;
 }
 
 }  // namespace keel::declared

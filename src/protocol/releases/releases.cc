@@ -1,8 +1,11 @@
 #include "protocol/releases/releases.h"
 
+#include <csignal>
+
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
+#include "protocol/releases/rule_change_fields.h"
 #include "protocol/releases/runs.h"
 #include "protocol/wire/wire_schema.h"
 
@@ -12,13 +15,14 @@ KEEL_FIELDS(shelf::Place, (1, slot), (2, bytes));
 KEEL_FIELDS(Program, (1, name), (2, sha256), (3, arguments), (4, environment));
 // Stored releases may also have the fields 112, 440 and 441, and a restart 110.
 KEEL_FIELDS(Release, (1, number), (2, program), (3, up_after), (4, start_within), (5, executable),
-            (6, knows_root), (50, finished), (158, in_doubt), (200, run), (201, not_run));
+            (6, knows_root), (50, finished), (158, in_doubt), (200, run), (201, not_run), (840, rules),
+            (841, hostnames), (842, last_run));
 KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use));
 KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
             (4, staging), (5, starting), (6, failed), (7, reverting));
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
             (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
-            (45, spares_swaps), (46, stops_for), (200, kills));
+            (45, spares_swaps), (46, stops_for), (200, kills), (840, hostnames));
 KEEL_FIELDS(GuestClock, (1, monotonic_ns), (2, wall_ns));
 
 namespace {
@@ -78,7 +82,8 @@ bool is_same_release(const Release& old, const Release& next) {
 
 std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release) {
   if (const auto end = release.run.empty() ? std::nullopt : runs::end_of(state, release.run)) return end;
-  return release.finished ? std::optional(GuestExit{}) : std::nullopt;
+  if (release.finished) return GuestExit{};
+  return release.not_run ? std::optional(GuestExit{.signal = SIGKILL}) : std::nullopt;
 }
 
 device::Starting start_of(const Program& program, Duration up_after) {

@@ -3,6 +3,7 @@
 
 #include <boost/describe/enum.hpp>
 
+#include "protocol/releases/rule_changes.h"
 #include "protocol/state/state.h"
 
 namespace keel {
@@ -22,8 +23,15 @@ struct Release {
   // It was a job, and had not ended when it was replaced. Of the current release: it has been left down
   // since, and starts once it is declared a worker.
   bool in_doubt = false;
-  std::string run;       // Of a job, and of nothing else (runs.h).
-  bool not_run = false;  // Of the current release: its run had started before it was loaded.
+  std::string run;  // Of a job, and of nothing else (runs.h).
+  // It was loaded as ended: its run had started before, or the VM went back to it. Of a restart's next
+  // release: the VM is going back to it.
+  bool not_run = false;
+  std::string last_run;             // The name that its run had, before it was declared to be no job.
+  std::optional<RuleChange> rules;  // With which it replaced the release before, if that had others.
+  // Of the previous release: the settings that the VM's hostnames had when it was replaced, in the API's
+  // words.
+  std::string hostnames;
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }
@@ -73,13 +81,15 @@ struct RestartProgress {
   std::string failure;                // From `failed` on. Empty if the files were lost with a holder.
   bool spares_swaps = false;
   std::optional<uint64_t> stops_for;  // An earlier restart, which has already sent the old program SIGTERM.
-  bool kills = false;                 // As in RestartRequest.
+  bool kills = false;                 // These two are as in RestartRequest.
+  std::string hostnames;
 };
 
 // Whether it has no port, is not declared a worker, and has exited with 0.
 bool has_finished(const Release& release, const std::optional<GuestExit>& exit);
 bool is_same_release(const Release& old, const Release& next);
-// For a release that is about to be loaded: how it ended, if it must not run again.
+// For a release that is about to be loaded: how it ended, if it must not run. A job starts only from the
+// restart that brings its run, so one that the VM goes back to stays ended even if it never began.
 std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release);
 
 // For a program that has just been loaded.

@@ -49,6 +49,13 @@ bool has_room_for(const DeviceState& state, const std::string& name) {
          std::cmp_less(std::ranges::distance(all_in(state)), limits::kNamedRuns);
 }
 
+bool may_mean_past_run(const Release& current, const Program& next) {
+  const Program& old = current.program;
+  return (current.run.empty() || is_unnamed(current.run)) && http_guest::port_in(old.environment) == 0 &&
+         (old.name == next.name || (!old.has_root() && old.sha256 == next.sha256)) &&
+         old.arguments == next.arguments;
+}
+
 device::Extension as_event(const std::string& name, std::optional<GuestExit> exit) {
   return {extension::kRun, name, protobuf::encode(RunNote{.exit = exit})};
 }
@@ -63,6 +70,10 @@ device::Extension awaiting_start(bool awaits) {
 
 void note_start(Journal& journal) {
   if (awaits_start(journal.state())) journal.record(awaiting_start(false));
+}
+
+bool is_withdrawn(const DeviceState& state, const Release& current) {
+  return state.exit && !current.run.empty() && !end_of(state, current.run);
 }
 
 void note_end(Journal& journal, const std::string& name, GuestExit exit) {

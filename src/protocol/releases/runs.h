@@ -15,6 +15,10 @@ bool is_unnamed(std::string_view run);
 std::optional<GuestExit> end_of(const DeviceState& state, const std::string& name);
 bool has_room_for(const DeviceState& state, const std::string& name);
 
+// Whether `next` is the current release's program with its first name for a run. Only an operator knows if
+// that means the run that it has had, whatever kind the program was taken for then.
+bool may_mean_past_run(const Release& current, const Program& next);
+
 // Without an exit, the run is under way.
 device::Extension as_event(const std::string& name, std::optional<GuestExit> exit);
 
@@ -24,6 +28,8 @@ device::Extension as_event(const std::string& name, std::optional<GuestExit> exi
 bool awaits_start(const DeviceState& state);
 device::Extension awaiting_start(bool awaits);
 void note_start(Journal& journal);
+// Whether the current job was ended before it began. Its name is then free for the next restart to bring.
+bool is_withdrawn(const DeviceState& state, const Release& current);
 void note_end(Journal& journal, const std::string& name, GuestExit exit);
 
 // Up to 0.6.0 only declared jobs had runs. This gives one to each kept release that is a job by default, as a
