@@ -21,6 +21,7 @@ keel_library(keel_protocol
     calls/service_reply.cc
     calls/vm_calls.cc
     calls/wait_graph.cc
+    context.cc
     devices/awaited_pages.cc
     devices/clients.cc
     devices/console.cc

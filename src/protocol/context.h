@@ -29,10 +29,8 @@ struct Context {
   Time now() const { return ports.clock.now(); }
   ClockReading read_clock() const;
   Version level() const { return std::max(own_versions().oldest, leases.seal() ? leases.seal()->level : 0); }
-  void send(const HostId& to, Message message) const { ports.network.send(to, std::move(message)); }
-  void announce(const network::Announcement& announcement) const {
-    for (const HostId& host : ports.network.hosts()) send(host, announcement);
-  }
+  void send(const HostId& to, Message message) const;
+  void announce(const network::Announcement& announcement) const;
   // A full disk delays writes too, and is reported as such.
   bool disk_stalled() const {
     return disk_probed_since && now() - *disk_probed_since > timing::kDiskStalled &&
