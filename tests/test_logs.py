@@ -75,6 +75,21 @@ def test_no_line_is_lost_or_repeated_through_moves_failovers_and_restarts(cluste
 
 
 @pytest.mark.no_stand_ins
+def test_keels_own_line_takes_none_of_the_programs(cluster, tmp_path):
+    c = cluster
+    c.add_settings(f'[console]\ndir = "{tmp_path}/console"\nrepeat_s = 0\n')
+    c.create_vm("vm", guest="chatter", args=["old", "deaf"], kind="worker")
+    c.send("vm", "lines 2000")
+    c.send("vm", "say half a li")
+    c.keel("vm", "restart", "vm", "--program", CHATTER, "--grace", 0.2, "--", "new")
+    c.send("vm", "lines 2000")
+    shown = keel(c, "vm", "logs", "vm").stdout.splitlines()
+    assert shown[2001].startswith("keel: the program was killed")
+    assert shown == [*lines("old", 2000), "half a li", shown[2001], *lines("new", 2000)]
+    wait_for(lambda: shown[-1] in shipped(tmp_path / "console"), "the files' last line")
+    assert shipped(tmp_path / "console") == shown
+
+
 def test_lines_that_a_lost_host_had_filed_or_could_not_file_come_from_the_next(cluster, tmp_path):
     c, folder = cluster, tmp_path / "console"
     folder.mkdir()

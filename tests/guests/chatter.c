@@ -1,4 +1,5 @@
-// Prints what it is asked to. Its argument is a word for its lines, which it numbers from 1.
+// Prints what it is asked to. Its argument is a word for its lines, which it numbers from 1. With a
+// second one it ignores SIGTERM.
 //
 //   lines N     prints N more
 //   chat N      prints N more every millisecond from now on
@@ -7,6 +8,7 @@
 //
 // Each reply is the number of its last line.
 #include <keel/guest.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -20,6 +22,7 @@ static void print_lines(const char* word, long count) {
 
 int main(int count, char** arguments) {
   const char* word = count > 1 ? arguments[1] : "line";
+  if (count > 2) signal(SIGTERM, SIG_IGN);
   static struct keel_event event;
   for (long chat = 0;; print_lines(word, chat)) {
     if (keel_wait(&event, chat > 0 ? 1000000 : KEEL_FOREVER) != KEEL_REQUEST) continue;

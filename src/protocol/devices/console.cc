@@ -62,6 +62,12 @@ void Console::print(std::string_view text, const Secrets& secrets, bool last) {
   if (notes.unfinished != before) record_notes(journal_, notes);
 }
 
+// The start of a secret that is held back stays so, since the program may yet print the rest.
+void Console::say(std::string_view line) {
+  const std::string& tail = journal_.state().console;
+  keep(fmt::format("{}keel: {}\n", tail.empty() || tail.ends_with('\n') ? "" : "\n", line));
+}
+
 void Console::keep(std::string text) {
   const std::string& tail = journal_.state().console;
   if (tail.size() + text.size() > limits::kConsole) {
@@ -86,6 +92,8 @@ void Console::begin_series(Generation generation) {
   notes.series.push_back({generation.value, end()});
   record_notes(journal_, notes);
 }
+
+bool Console::has_later_series() const { return !notes_in(journal_).series.empty(); }
 
 void Console::note_filed(ConsoleCursor cursor) { filed_ = surviving(notes_in(journal_), cursor); }
 

@@ -58,7 +58,10 @@ class Console final : public Device {
 
   // Unless the text is its program's `last`, an end that may be the start of a secret waits for the rest.
   void print(std::string_view text, const Secrets& secrets, bool last);
+  // A line of Keel's own, which may come in the middle of the program's.
+  void say(std::string_view line);
   void begin_series(Generation generation);
+  bool has_later_series() const;
   // Hosts' files need nothing before this again. It causes no checkpoint, and goes with the next.
   void note_filed(ConsoleCursor cursor);
 
@@ -74,7 +77,7 @@ class Console final : public Device {
  private:
   uint64_t journal_start() const;
   uint64_t oldest() const;
-  void keep(std::string text);
+  void keep(std::string text);  // Whatever else recorded device::Printed would shift the offsets.
 
   Journal& journal_;
   std::optional<uint64_t> filed_;

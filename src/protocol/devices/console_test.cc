@@ -50,6 +50,15 @@ class ConsoleTest : public testing::Test {
   std::string printed;
 };
 
+TEST_F(ConsoleTest, KeelsOwnLineShiftsNoOffset) {
+  print(2 * limits::kConsole);
+  console->print("half a li", {}, false);
+  console->say("it was killed");
+  cut();
+  take_over();
+  EXPECT_TRUE(read({}).text == printed + "half a li\nkeel: it was killed\n");
+}
+
 TEST_F(ConsoleTest, AFollowerGetsEachByteOnceThroughTakeoversAndLaps) {
   std::string followed;
   for (ConsoleCursor cursor; printed.size() < 2 * kRing + MiB;) {
