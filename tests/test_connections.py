@@ -13,6 +13,7 @@ from harness import BUILD, CommandFailed, keel, wait_for
 from harness.connections import Counter, create_redis, tunnel
 from test_audit import trail
 from test_files import install
+from test_old_lease_store import rebuild
 
 
 def refusal(command, *arguments, **options):
@@ -243,6 +244,22 @@ def test_the_rules_outlast_the_lease_store_and_every_daemon(cluster):
     cluster.keel("network", "set", prefix="10.40.0.0/24", auto_from="10.40.0.100")
     create(cluster, "second", "--address", "auto")
     assert addresses(cluster) == {"teller": "10.40.0.1", "second": "10.40.0.100"}
+
+
+@pytest.mark.no_stand_ins
+def test_a_removed_rule_stays_removed_although_all_replicas_are_new(start_cluster):
+    c = start_cluster(hosts=6, racks=3, lease_members=1)
+    create(c, "teller", "--listen", 80, "--hosts", "h1,h2,h3")
+    snapshot = c.dev("snapshot", "lease-store")["snapshot"]
+    network = c.keel("vm", "set", "teller", listen="none")["network"]
+    for host in ("h1", "h2", "h3"):
+        c.keel("host", "drain", host, replicas=True)
+    c.wait_until_protected("teller")
+    c.dev("kill", *c.hosts)
+    c.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
+    c.dev("restart", "lease-store", *c.hosts)
+    rebuild(c)
+    assert c.wait_until_protected("teller")["network"] == network
 
 
 def test_the_apply_file_has_the_same_settings(cluster, tmp_path):

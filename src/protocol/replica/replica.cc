@@ -3,6 +3,13 @@
 #include "base/growth.h"
 
 namespace keel {
+namespace {
+
+RulesChange rules_in(const VmRecord& record) {
+  return {record.generation, record.revision, record.goal.network};
+}
+
+}  // namespace
 
 Replica::Replica(Context& context, RecoveredReplica recovered)
     : context_(context), meta_(std::move(recovered.meta)) {
@@ -77,9 +84,12 @@ void Replica::note_originals(const Goal& goal) {
   if (meta_.originals.size() > before) save();
 }
 
+// That there are none is noted too, since an old snapshot of the lease store may have some. A promise does
+// that at no cost, but one of an earlier release did not.
 void Replica::note_rules(const VmRecord& record) {
-  if (record.goal.network == meta_.rules_change.rules || !meta_.promised || !votes()) return;
-  RulesChange change{record.generation, record.revision, record.goal.network};
+  const RulesChange& noted = meta_.rules_change;
+  if ((noted.generation && record.goal.network == noted.rules) || !meta_.promised || !votes()) return;
+  RulesChange change = rules_in(record);
   if (!change.follows(meta_.rules_change)) return;
   meta_.rules_change = std::move(change);
   save();
@@ -151,6 +161,8 @@ void Replica::on(const HostId& from, const Fence& fence) {
 }
 
 void Replica::promise(const Fence& fence) {
+  if (RulesChange rules = rules_in(fence.record); rules.follows(meta_.rules_change))
+    meta_.rules_change = std::move(rules);
   release(fence.released);
   // Its committed checkpoints may not be the VM's any more, so only a copy can bring it into line.
   if (given_up_by(fence.record)) {
