@@ -10,6 +10,7 @@ from backup_store import Store, await_backups
 from harness import wait_for
 from test_backup_stores import books_in
 from test_backups import FAILED, REFUSED, create, objects, pay_and_back_up
+from test_copy_reviews import review
 from test_data_dir import restart_with
 from test_old_lease_store import rebuild
 
@@ -127,6 +128,43 @@ def test_deleting_a_held_copy_ends_the_original_that_it_replaced(c, store, start
         new.keel("vm", "delete", name + suffix)
     wait_for(lambda: store.of_one("list", "replaced")["deleted"], "the original's mark", 15)
     assert store.of_one("verify", "name=*")["name"] == "tried"
+
+
+def test_deleting_a_copy_leaves_the_backups_of_an_original_that_exists(c, store, tmp_path):
+    for name in ("teller", "lost"):
+        create(c, name)
+        c.keel("vm", "export", name, tmp_path / name)
+        pay_and_back_up(c, name, 1)
+    # Hosts mark in turn, so the second original's mark shows that they are past the first.
+    for name in ("teller", "lost"):
+        c.keel("vm", "import", name + "-2", tmp_path / name)
+        c.wait_for_vm(name + "-2", lambda vm: vm["protected"])
+        assert review(c, name + "-2", "--replace")["held"]
+    c.keel("vm", "delete", "teller-2")
+    c.keel("vm", "delete", "lost", accept_loss=True)
+    c.keel("vm", "delete", "lost-2")
+    wait_for(lambda: list(store.folder.glob("lost.*/0-aside-*")), "the mark that the copy causes")
+    store.run("prune", "name=*", before="0s", deleted=True)
+    assert store.of_one("verify", "name=*")["name"] == "teller"
+
+
+@pytest.mark.parametrize("accepted", [False, True])
+def test_a_prune_keeps_a_lost_original_whose_copy_never_ran(c, store, start_cluster, accepted):
+    original = create(c, "teller")
+    then = pay_and_back_up(c, "teller", 1)
+    pay_and_back_up(c, "teller", 2)
+    new = successor_of(c, start_cluster)
+    store.run("restore", "teller", into=new, at=then, replace=True, exits=REFUSED)
+    if accepted:  # So it has backups of its own.
+        new.keel("vm", "accept", "teller", listed=True)
+        await_backups(new, "teller")
+    new.keel("vm", "delete", "teller")
+    wait_for(lambda: all(vm["deleted"] for vm in store.run("list")["vms"]), "the marks")
+    new.dev("kill", *new.hosts)  # A later host's mark would move the time.
+    store.run("prune", "teller", before="0s", deleted=True)
+    assert store.of_one("verify", "teller")["id"] == original["id"]
+    store.run("prune", "teller", before="0s", deleted=True, id=original["id"])
+    assert not objects(store, original)
 
 
 def test_a_prune_drops_an_original_of_a_lost_cluster_once_its_copy_is_deleted(c, store, start_cluster):

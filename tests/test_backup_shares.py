@@ -154,3 +154,24 @@ def test_a_folder_that_no_host_has_marked_yet_lists_as_empty(tmp_path):
 def test_init_makes_no_folder(tmp_path):
     done = subprocess.run([BUILD / "bin/keel", "backup", "init", tmp_path / "absent"], capture_output=True)
     assert done.returncode != 0 and b"No such file" in done.stderr and not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_bare_folder_that_an_earlier_release_wrote_into_gets_nothing_more(start_cluster, restarts):
+    share = Share(start_cluster)
+    for folder in (share.point, share.folder):  # That release left no marker in either.
+        (folder / "earlier.0123456789abcdef").mkdir()
+    (mounts := share.c.directory / "mounts").write_text(share.mount)
+    c = share.start("h1", "h2", "h3", mount=f". {mounts}")
+    create(c, "teller")
+    pay_and_back_up(c, "teller", 1)
+    wait_for(lambda: len(list(c.directory.rglob("backup-store-marked"))) == 3, "each host to see a marker")
+    if restarts:
+        mounts.write_text("")
+        c.dev("restart", *c.hosts)
+    else:
+        for host in c.hosts:
+            in_mounts_of(c, host)(f"umount --lazy {share.point}")
+    assert c.send("teller", "pay unmounted") == "paid 2"
+    c.wait_for_vm("teller", lambda vm: len(share.strays()) > 1 or "is not a store" in str(vm["backup"]))
+    assert len(share.strays()) == 1

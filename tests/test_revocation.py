@@ -13,10 +13,13 @@ from pathlib import Path
 
 import pytest
 
+from backup_store import Store
 from harness import BUILD, CommandFailed, keel
 from harness.api import Api, tls_context
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
+from test_backup_choices import successor_of
+from test_backups import create, pay_and_back_up
 from test_calls import dropping
 
 REFUSED, UNKNOWN = 3, 5
@@ -409,3 +412,32 @@ def test_a_viewer_sees_the_cluster_and_nothing_of_a_guest(cluster):
                            ("PUT", "/v1/vms/teller/inbox/a/1"), ("DELETE", "/v1/vms/teller"),
                            ("POST", "/v1/hosts/h1/cordon"), ("POST", "/v1/revocations?holder=client:a")]:
         assert status(cluster, viewer, "h1", method, target) == 403, target
+
+
+def test_a_restore_brings_back_the_revocations_of_its_own_authority(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    store = Store(c.directory / "backup.key", c.directory / "backups")
+    create(c, "teller")
+    stolen, honest = issue(c, "east"), issue(c, "west")
+    then = pay_and_back_up(c, "teller", 1)
+    c.keel("cert", "revoke", "client:east")
+    wait_for(lambda: list(store.folder.glob("revoked-*/[!.]*")), "the store to have the revocation")
+
+    c.dev("kill", *c.hosts, "lease-store", wipe=True)
+    for file in list(c.directory.rglob("revoked.jsonl")):
+        file.unlink()
+    c.dev("restart", "lease-store", *c.hosts)
+    c.add_settings("")
+    wait_for(lambda: c.get("/v1/status")["hosts"]["up"] == 3, "the new hosts")
+    store.run("restore", "teller", into=c, drill=True, at=then)
+    assert c.keel("cert", "revoked")["revocations"] == []
+    store.run("restore", "teller", into=c, replace=True, start=True, at=then)
+    for host in c.hosts:
+        assert status(c, honest, host) == 200
+        with suppress(OSError):
+            assert status(c, stolen, host) != 200
+    assert [each["holder"] for each in c.keel("cert", "revoked")["revocations"]] == ["client:east"]
+
+    other = successor_of(c, start_cluster)
+    store.run("restore", "teller", "--suffix=-2", into=other, at=then, exits=REFUSED)
+    assert other.keel("cert", "revoked")["revocations"] == []

@@ -37,10 +37,11 @@ Result<> mark_deleted(ObjectStore& store, const VmFolder& named, const Deletion&
     if (deletion.replaced) last = std::max(last, object.position.generation);
   }
   const uint64_t highest = history->listed().empty() ? 0 : history->listed().front().number;
+  const Mark::Kind kind = deletion.set_aside ? Mark::Kind::set_aside : Mark::Kind::ended;
   if (last)
-    KEEL_TRY(store.put(
-        vm.text(), Mark{Mark::Kind::ended, deletion.time_ms, last, highest, deletion.checkpoint}.text(), ""));
-  if (history->marked(Mark::Kind::deleted)) return {};
+    KEEL_TRY(
+        store.put(vm.text(), Mark{kind, deletion.time_ms, last, highest, deletion.checkpoint}.text(), ""));
+  if (deletion.set_aside || history->marked(Mark::Kind::deleted)) return {};
   return store.put(vm.text(), Mark{Mark::Kind::deleted, deletion.time_ms}.text(), "");
 }
 
@@ -55,6 +56,7 @@ Deletions::Deletions(const World& world, const std::string& saved, std::function
     if (word == "generation") next.generation = {number};
     if (word == "begun") next.begun = number != 0;
     if (word == "replaced") next.replaced = number != 0;
+    if (word == "aside") next.set_aside = number != 0;
     if (word == "checkpoint") next.checkpoint = number;
     next.time_ms = static_cast<int64_t>(number);
     if (const std::optional<VmFolder> vm = VmFolder::parse(word)) unmarked_[*vm] = std::exchange(next, {});
@@ -73,8 +75,9 @@ void Deletions::add(const VmFolder& vm, const Deletion& deletion) {
 void Deletions::save() const {
   std::string text;
   for (const auto& [vm, each] : unmarked_)
-    text += fmt::format("generation {}\nbegun {:d}\nreplaced {:d}\ncheckpoint {}\n{} {}\n", each.generation,
-                        each.begun, each.replaced, each.checkpoint, vm.text(), each.time_ms);
+    text += fmt::format("generation {}\nbegun {:d}\nreplaced {:d}\naside {:d}\ncheckpoint {}\n{} {}\n",
+                        each.generation, each.begun, each.replaced, each.set_aside, each.checkpoint,
+                        vm.text(), each.time_ms);
   save_(std::move(text));
 }
 

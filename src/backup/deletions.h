@@ -9,10 +9,11 @@ namespace keel::backup {
 
 struct Deletion {
   int64_t time_ms = 0;
-  Generation generation;            // The VM had none above it. 0 in what 0.5.0 saved.
-  bool begun = false;               // Its backup had, though nothing may have reached the store yet.
-  bool replaced = false;            // A copy took its place, perhaps under another name. All of it is over.
+  Generation generation;  // The VM had none above it. 0 in what 0.5.0 saved.
+  bool begun = false;     // Its backup had, though nothing may have reached the store yet.
+  bool replaced = false;  // A copy took its place, perhaps under another name, and that was deleted.
   CheckpointNumber checkpoint = 0;  // The last that this host knew of.
+  bool set_aside = false;           // That copy is not known to have run and to have a base of its own.
 };
 
 class Deletions {

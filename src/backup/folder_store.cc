@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <fstream>
 #include <random>
@@ -111,16 +112,19 @@ class FolderStore final : public ObjectStore {
     });
   }
 
+  void demand_marker() override { demands_marker_ = true; }
+
  private:
   // A bare folder must neither take objects nor pass for a store that has lost them.
   Result<StoreFolder> enter() const {
     Result<StoreFolder> root = StoreFolder::open(root_);
     KEEL_TRY(root);
-    KEEL_TRY(root->check());
+    KEEL_TRY(root->check(demands_marker_));
     return root;
   }
 
   const fs::path root_;
+  std::atomic<bool> demands_marker_ = false;
 };
 
 }  // namespace

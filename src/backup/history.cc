@@ -47,18 +47,21 @@ std::optional<int64_t> History::marked(Mark::Kind kind) const {
 
 std::optional<int64_t> History::deleted_ms() const {
   KEEL_ASSERT(!more_);
-  if (!marked(Mark::Kind::ended)) {
-    const std::optional<int64_t> time_ms = marked(Mark::Kind::deleted);
-    return time_ms && was_rebuilt_after(*time_ms) ? std::nullopt : time_ms;
-  }
+  if (marked(Mark::Kind::ended)) return time_of_end(Mark::Kind::ended);
+  const std::optional<int64_t> time_ms = marked(Mark::Kind::deleted);
+  return time_ms && was_rebuilt_after(*time_ms) ? std::nullopt : time_ms;
+}
+
+std::optional<int64_t> History::time_of_end(Mark::Kind kind) const {
+  KEEL_ASSERT(!more_);
   Generation last;
   for (const StoredObject& object : objects_) last = std::max(last, object.position.generation);
   std::map<Generation, std::vector<int64_t>> deletions;
   for (const Mark& mark : marks_) {
-    if (mark.kind == Mark::Kind::ended && mark.generation >= last && !has_run_after(mark))
+    if (mark.kind == kind && mark.generation >= last && !has_run_after(mark))
       deletions[mark.generation].push_back(mark.time_ms);
   }
-  // Deleting a held copy marks its original again, so the first deletion counts.
+  // Deleting another copy marks its original again, so the first deletion counts.
   std::optional<int64_t> first;
   for (auto& [generation, times] : deletions) {
     // Each host writes its own. One may have had a slow clock, and any number may have heard late.

@@ -42,8 +42,9 @@ class History {
   Result<std::optional<StoredObject>> near_top();
   // The last whole objects that other senders stored of the same checkpoint, by then. It needs `list_all`.
   std::vector<StoredObject> rivals_of(const StoredObject& instant, int64_t time_ms) const;
-  // Nothing if the VM has come back since, as with an old copy of the lease store. It needs `list_all`.
+  // Nothing if the VM has come back since, as with an old copy of the lease store. These need `list_all`.
   std::optional<int64_t> deleted_ms() const;
+  std::optional<int64_t> set_aside_ms() const { return time_of_end(Mark::Kind::set_aside); }
   // What a restore of a whole object must apply, in order. reason::kObjectMissing if the store lacks any.
   Result<std::vector<StoredObject>> chain_to(const StoredObject& last);
   // The whole objects for which `chain_to` would succeed, oldest first. It needs `list_all`.
@@ -59,6 +60,7 @@ class History {
   std::optional<StoredObject> latest_with(const std::function<bool(const StoredObject&)>& fits) const;
   // The lowest number of an object that is dated after `time_ms`, and was stored before `object`.
   std::optional<uint64_t> first_dated_after(int64_t time_ms, const StoredObject& object) const;
+  std::optional<int64_t> time_of_end(Mark::Kind kind) const;
   bool has_run_after(const Mark& mark) const;
   bool was_rebuilt_after(int64_t time_ms) const;
   const StoredObject* parent_of(const StoredObject& object) const;

@@ -37,6 +37,10 @@ bool may_have_begun(const Tenure& other, const Tenure& bearer, int64_t time_ms) 
 Tenure Tenure::of(const History& history) {
   const std::optional<int64_t> marked = history.marked(Mark::Kind::began);
   Tenure tenure{.id = history.vm().id, .beginning_lost = !marked, .deleted_ms = history.deleted_ms()};
+  if (!tenure.deleted_ms) {
+    tenure.deleted_ms = history.set_aside_ms();
+    tenure.is_set_aside = tenure.deleted_ms.has_value();
+  }
   tenure.began_ms = std::min(marked.value_or(kEndOfTime), tenure.deleted_ms.value_or(kEndOfTime));
   for (const StoredObject& object : history.listed()) {
     tenure.began_ms = std::min(tenure.began_ms, object.time_ms);

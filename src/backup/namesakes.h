@@ -18,6 +18,7 @@ struct Tenure {
   bool beginning_lost = true;     // It may have begun long before that.
   int64_t last_ms = 0;            // Of its objects.
   std::optional<int64_t> deleted_ms;
+  bool is_set_aside = false;  // Only a copy was deleted then, as in Mark::Kind.
   std::optional<Generation> first_generation;
   std::optional<std::set<VmId>> knows;  // The namesakes in its newest object.
 };

@@ -18,7 +18,7 @@ constexpr std::string_view kMagic = "keel backup 1\n";
 constexpr uint64_t kCountdownFrom = 999'999'999'999;
 constexpr size_t kHashBytes = 16;
 constexpr int kCompressionLevel = 1;
-constexpr std::array kMarkNames{"began", "deleted", "ended"};
+constexpr std::array kMarkNames{"began", "deleted", "ended", "aside"};
 
 // Each parser writes what it has read out again, and compares. So this need not report anything.
 template <class Number>
@@ -31,12 +31,6 @@ Number number_in(std::string_view text, int base = 10) {
 std::vector<std::string> fields_of(std::string_view text) {
   std::vector<std::string> fields;
   return boost::split(fields, text, [](char c) { return c == '-'; });
-}
-
-std::string hash_of(std::string_view bytes) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
-  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""));
 }
 
 // So an object cannot be given another name, or to another VM.
@@ -175,7 +169,7 @@ std::optional<Mark> Mark::parse(std::string_view text) {
   fields.resize(6);
   const auto time_ms = number_in<int64_t>(fields[2]);
   const auto count = [&](size_t field) { return number_in<uint64_t>(fields[field]); };
-  for (const Kind kind : {Kind::began, Kind::deleted, Kind::ended}) {
+  for (const Kind kind : {Kind::began, Kind::deleted, Kind::ended, Kind::set_aside}) {
     if (const Mark mark{kind, time_ms, {count(3)}, count(4), count(5)}; mark.text() == text) return mark;
   }
   return std::nullopt;
@@ -183,7 +177,13 @@ std::optional<Mark> Mark::parse(std::string_view text) {
 
 std::string Mark::text() const {
   return fmt::format("0-{}-{}", kMarkNames.at(static_cast<size_t>(kind)), time_ms) +
-         (kind == Kind::ended ? fmt::format("-{}-{}-{}", generation, highest, checkpoint) : "");
+         (kind >= Kind::ended ? fmt::format("-{}-{}-{}", generation, highest, checkpoint) : "");
+}
+
+std::string hash_of(std::string_view bytes) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
+  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + kHashBytes, ""));
 }
 
 std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,

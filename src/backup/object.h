@@ -72,14 +72,21 @@ struct ObjectName {
 
 // An empty object, whose name sorts before any ObjectName.
 struct Mark {
-  enum class Kind : uint8_t { began, deleted, ended };  // 0.5.0 has the first two.
+  enum class Kind : uint8_t {
+    began,
+    deleted,  // For the commands of 0.5.0, which know no later kind.
+    ended,
+    // The VM was lost, and the copy that replaced it was deleted before it could take over. So these objects
+    // may be all that there is of it.
+    set_aside,
+  };
 
   static std::optional<Mark> parse(std::string_view text);
   std::string text() const;
 
   Kind kind{};
   int64_t time_ms = 0;
-  // For `ended`: how far the VM and its objects had come when the mark's writer stopped sending.
+  // For the last two: how far the VM and its objects had come when the mark's writer stopped sending.
   Generation generation;
   uint64_t highest = 0;
   CheckpointNumber checkpoint = 0;
@@ -89,6 +96,8 @@ struct Contents {
   Description description;
   Bytes changes;  // Valid for the description's sizes.
 };
+
+std::string hash_of(std::string_view bytes);  // As an object's name has it.
 
 // Gives the object's bytes, and sets the name's hash.
 std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,

@@ -40,6 +40,8 @@ class ObjectStore {
   // Whether it has them all. This takes no right to read objects.
   virtual Result<bool> has(const std::string& folder, const std::set<std::string>& names) = 0;
   virtual Result<std::vector<std::string>> folders(const std::string& prefix) = 0;
+  // From now on a folder counts as the store only with its marker (store_folder.h).
+  virtual void demand_marker() {}
   // Calls that are under way fail soon, where that can be had.
   virtual void abandon() {}
 };

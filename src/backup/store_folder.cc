@@ -60,13 +60,15 @@ bool StoreFolder::has(const std::string& name) const {
   return faccessat(descriptor(), name.c_str(), F_OK, 0) == 0;
 }
 
-Result<> StoreFolder::check() const {
-  bool is_store = has(kMarker);
+bool StoreFolder::has_marker() const { return has(kMarker); }
+
+Result<> StoreFolder::check(bool demands_marker) const {
+  bool is_store = has_marker();
   const auto look = [&](std::string_view name) {
     is_store = VmFolder::parse(name).has_value();
     return !is_store;
   };
-  if (!is_store && !walk(descriptor(), ".", look)) return cannot("read", ".");
+  if (!is_store && !demands_marker && !walk(descriptor(), ".", look)) return cannot("read", ".");
   if (is_store) return {};
   return fail(Errc::unavailable,
               "{} is not a store, so its share may not be mounted. If it is the right folder, run "

@@ -1,7 +1,9 @@
 // Tells a folder that is a store from the bare folder that a missing share leaves in its place.
 //
-// A store has a VM's backup in it, or else a marker. An operator can make the marker. So can the hosts, once
-// each has left a greeting in the folder: that proves that they all share it, and no bare folder can pass.
+// A store has a marker. An operator can make that. So can the hosts, once each has left a greeting in the
+// folder: that proves that they all share it, and no bare folder can pass. A store from before 0.7.0 has only
+// VMs' backups to show, but so has a bare folder that such a release wrote into. Those therefore count only
+// for whoever has never seen the marker.
 #pragma once
 
 #include <vector>
@@ -22,7 +24,8 @@ class StoreFolder {
   // In order, and less those that begin with a dot. Errc::not_found if there is no such folder.
   Result<std::vector<std::string>> names_in(const std::string& folder) const;
 
-  Result<> check() const;  // Errc::unavailable if it is no store.
+  bool has_marker() const;
+  Result<> check(bool demands_marker) const;  // Errc::unavailable if it is no store.
   Result<> mark() const;
   // Leaves this host's greeting, and marks the folder if all `hosts` have left theirs.
   Result<> greet(const HostId& self, const std::vector<HostId>& hosts) const;

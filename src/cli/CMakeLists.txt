@@ -88,6 +88,7 @@ keel_program(keel
     keel_backup
     keel_cli
     keel_control
+    keel_revocation_file
     keel_cpu_check
     keel_exposure
     keel_host_common

@@ -1,12 +1,16 @@
 // keel cert revoke|revoked
+#include "cli/revoke.h"
+
 #include <set>
 
 #include "cli/every_host.h"
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "client/revocation_time.h"
+#include "host/revocation_file.h"
 #include "net/certificates.h"
 #include "net/timer.h"
+#include "storage/try.h"
 
 namespace keel::cli {
 namespace {
@@ -118,6 +122,11 @@ Result<> check_other_servers(EveryHost& hosts, const Json& revocation) {
   });
 }
 
+std::string target_of(const Revocation& revocation) {
+  return fmt::format("/v1/revocations?holder={}&issued_until_ns={}&keep={}", url_escape(revocation.holder),
+                     revocation.issued_until_ns, url_escape(revocation.kept));
+}
+
 Result<std::string> revoke_target(const Options& options) {
   const Result<Identity> holder = parse_holder(options.holder);
   if (!holder) return pass_on(holder);
@@ -134,8 +143,7 @@ Result<std::string> revoke_target(const Options& options) {
   }
   // This machine's clock, since it is the likeliest to have issued the certificates and to issue the next.
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
-  return fmt::format("/v1/revocations?holder={}&issued_until_ns={}&keep={}", url_escape(options.holder),
-                     now.count(), kept->serial);
+  return target_of({options.holder, now.count(), kept->serial});
 }
 
 // Gives the hosts that are down, once all the others refuse the certificates. One that other hosts cannot
@@ -215,6 +223,28 @@ Result<> list(const Cli& cli, ApiClient& api) {
 }
 
 }  // namespace
+
+Result<> restore_revocations(const Cli& cli, ApiClient& api, const std::string& lines) {
+  const std::set<Revocation> all = host::revocations_in(lines);
+  if (all.empty()) return {};
+  const Result<Json> listed = api.get("/v1/hosts/-/revocations");
+  KEEL_TRY(listed);
+  std::string present;
+  for (const Json& each : listed->at("revocations")) present += to_text(each) + '\n';
+  const std::set<Revocation> missing = host::lacking(all, host::revocations_in(present));
+  if (missing.empty()) return {};
+  std::string target;
+  for (const Revocation& revocation : missing) {
+    target = target_of(revocation) + "&restored=1";
+    if (const Result<Json> made = api.json("POST", target); !made)
+      return reword(made.error(), "the backups' revocation of {} failed: {}", printable(revocation.holder),
+                    made.error().message);
+  }
+  // Hosts pass on all that they know, so one that has the last has the others too.
+  KEEL_TRY(await_hosts(cli, api, target, host::json_of(*missing.rbegin()), {}));
+  fmt::print(stderr, "keel: revocations that the backups had are in force again: {}\n", missing.size());
+  return {};
+}
 
 void add_revoke_commands(Cli& cli, CLI::App& cert) {
   const auto options = std::make_shared<Options>();

@@ -5,14 +5,18 @@
 #include "backup/deletions.h"
 #include "backup/hostname_copies.h"
 #include "backup/overseer.h"
+#include "backup/revocation_copies.h"
 #include "backup/sender.h"
 #include "backup/store_folder.h"
 #include "config/files.h"
 #include "gateway/hostnames.h"
 #include "host/background_pool.h"
+#include "host/revocation_file.h"
+#include "net/certificates.h"
 #include "net/io_thread.h"
 #include "os/descriptor.h"
 #include "protocol/wire/reasons.h"
+#include "storage/try.h"
 
 namespace keel::host {
 namespace {
@@ -23,6 +27,8 @@ constexpr const char* kDeletionsName = "backup-deletions";
 constexpr const char* kLabelsName = "backup-labels";
 constexpr const char* kLagsName = "backup-lags";
 constexpr const char* kStoreName = "backup-store";
+constexpr const char* kMarkedName = "backup-store-marked";
+constexpr Duration kConfirmRevocationsEvery = 10min;
 constexpr size_t kLargestFile = 64 * MiB;
 constexpr Duration kConfirmBucketEvery = 60s;  // Each request costs money, and a bucket is not unmounted.
 constexpr int kWishBits = 20;                  // A wish's number has its holder's generation above these.
@@ -41,7 +47,9 @@ struct Backups::Clerk {
         services(owner.services_),
         world(make_world(std::move(store))),
         overseer(world, saved(kLagsName), saver(kLagsName)),
-        deletions(world, saved(kDeletionsName), saver(kDeletionsName)) {}
+        deletions(world, saved(kDeletionsName), saver(kDeletionsName)) {
+    if (saved(kMarkedName) == services.config.backup->location.store) world.store->demand_marker();
+  }
 
   ~Clerk() {
     thread.stop();
@@ -111,29 +119,57 @@ struct Backups::Clerk {
     deletions.step();
   }
 
-  // Until it has found a store there. From then on the senders meet the folder's errors for themselves.
-  void visit_folder(std::vector<HostId> hosts) {
-    if (hindrance == "" || std::exchange(visiting, true)) return;
-    pool.run([this, hosts = std::move(hosts)] {
-      return [this, found = find_store(hosts)] {
-        visiting = false;
-        hindrance = found ? "" : found.error().message;
-        if (found) services.on_core([&owner = owner] { owner.store_found_ = true; });
+  void store_revocations() {
+    const std::set<Revocation> all = services.tls.revocations().list();  // It only grows.
+    const bool is_due =
+        all.size() != revocations.stored || steady_now() > revocations.stored_at + kConfirmRevocationsEvery;
+    if (all.empty() || !is_due || hindrance != "" || std::exchange(revocations.storing, true)) return;
+    pool.run([this, all] {
+      std::vector<std::string> lines;
+      for (const Revocation& each : all) lines.push_back(lines_of({each}));
+      const Result<> stored =
+          read_fingerprints(services.config.tls.ca).and_then([&](const auto& authorities) {
+            return backup::store_revocations(*world.store, authorities, lines);
+          });
+      return [this, stored, count = all.size()] {
+        revocations.storing = false;
+        if (stored) return void(revocations = {.stored = count, .stored_at = steady_now()});
+        if (!std::exchange(revocations.has_warned, true))
+          spdlog::warn("the backups lack revocations: {}", stored.error().message);
       };
     });
   }
 
-  // For any thread. A host never greets in a folder where it has once seen a store: hosts that share a
-  // machine would also share its bare folder.
-  Result<> find_store(const std::vector<HostId>& hosts) const {
+  // Until it has found the marker there. Once it may send, the senders meet the folder's errors for
+  // themselves.
+  void visit_folder(std::vector<HostId> hosts) {
+    if (std::exchange(visiting, true)) return;
+    pool.run([this, hosts = std::move(hosts)] {
+      return [this, found = find_store(hosts)] {
+        visiting = false;
+        if (hindrance != "") hindrance = found ? "" : found.error().message;
+        if (found == true) services.on_core([&owner = owner] { owner.store_found_ = true; });
+      };
+    });
+  }
+
+  // For any thread. Says whether the store has its marker, which one from before 0.7.0 gets only now.
+  // A host never greets in a bare folder where it has once seen a store: hosts that share a machine would
+  // share that too.
+  Result<bool> find_store(const std::vector<HostId>& hosts) const {
     const std::string& path = services.config.backup->location.store;
     const bool seen = saved(kStoreName) == path;
-    return backup::StoreFolder::open(path).and_then([&](const backup::StoreFolder& folder) {
-      const Result<> greeted = seen || folder.check() ? Result<>() : folder.greet(world.self, hosts);
-      return greeted.and_then([&] { return folder.check(); }).map([&] {
-        if (!seen) save_durably(services.config.log_dir / kStoreName, path);
-      });
-    });
+    const bool was_marked = saved(kMarkedName) == path;
+    const Result<backup::StoreFolder> folder = backup::StoreFolder::open(path);
+    KEEL_TRY(folder);
+    if (!was_marked && !folder->has_marker() && (!seen || folder->check(false)))
+      KEEL_TRY(folder->greet(world.self, hosts));
+    KEEL_TRY(folder->check(was_marked));
+    if (!seen) save_durably(services.config.log_dir / kStoreName, path);
+    if (!folder->has_marker()) return false;
+    world.store->demand_marker();
+    if (!was_marked) save_durably(services.config.log_dir / kMarkedName, path);
+    return true;
   }
 
   std::map<HostId, BackupReports> reports_to_holders() const {
@@ -175,6 +211,12 @@ struct Backups::Clerk {
   backup::Overseer overseer;
   backup::Deletions deletions;
   backup::HostnameCopies hostnames;
+  struct {
+    size_t stored = 0;
+    Time stored_at;
+    bool storing = false;
+    bool has_warned = false;
+  } revocations;
   bool visiting = false;
   // Why this host may not send, or empty. Nothing until that is known.
   std::optional<std::string> hindrance =
@@ -202,10 +244,14 @@ void Backups::tick() {
   ticker_.after(backup::Overseer::kRound / kLooksInRound, [this] { tick(); });
   if (!store_found_)
     clerk_->run(std::bind_front(&Clerk::visit_folder, clerk_.get(), services_.addresses.hosts()));
+  mark_lost_originals();
   if (ticks_++ % kLooksInRound != 0) return look();
   // A host with a gateway does this anyway.
   if (!services_.config.gateway_address) services_.hostnames.refresh([](const Result<>&) {});
-  clerk_->run([&clerk = *clerk_] { clerk.read_hostnames(); });
+  clerk_->run([&clerk = *clerk_] {
+    clerk.read_hostnames();
+    clerk.store_revocations();
+  });
   look();
   clerk_->run([&clerk = *clerk_, held = services_.node.report().vms] { clerk.hold_round(held); });
 }
@@ -216,6 +262,7 @@ void Backups::note_originals(const std::vector<VmStatus>& held) {
     Watched& watched = watched_[vm.id];  // It may come and go between two looks.
     watched.images.name = vm.name;
     watched.replaces = vm.replaces;
+    watched.stands_alone |= vm.unstarted == false && vm.backup && vm.backup->head.number != 0;
   }
 }
 
@@ -321,17 +368,43 @@ void Backups::deleted(const VmRecord& tombstone) {
 void Backups::mark_deleted(const VmRecord& record, VmId vm, const Watched& watched) {
   std::vector<VmId> originals = record.id == vm ? record.goal.originals : std::vector<VmId>{};
   if (watched.replaces) originals.push_back(watched.replaces);
-  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm, originals,
+  for (const VmId original : originals)
+    originals_.push_back({original, record, wall_clock_ns() / Duration(1ms).count(), !watched.stands_alone});
+  mark_lost_originals();
+  clerk_->run([&clerk = *clerk_, name = record.name, generation = record.generation, vm,
                checkpoint = std::max(watched.reached, watched.images.applying.number)] {
     const int64_t time_ms = std::max(wall_clock_ns() / Duration(1ms).count(), clerk.sender.latest_ms(vm));
     clerk.deletions.add({name, vm}, {.time_ms = time_ms,
                                      .generation = generation,
                                      .begun = clerk.sender.has_begun(vm),
                                      .checkpoint = checkpoint});
-    // The originals that it replaced end with it. Their own cluster may be gone, and so never say so.
-    for (const VmId original : originals)
-      clerk.deletions.add({name, original}, {.time_ms = time_ms, .generation = generation, .replaced = true});
   });
+}
+
+// An original that has a record is marked at its own deletion. Any other's cluster may be gone, and so never
+// say so.
+void Backups::mark_lost_originals() {
+  if (originals_.empty() || std::exchange(asks_for_records_, true)) return;
+  const auto listed = [this, asked = originals_.size()](const Result<std::vector<Entry>>& entries) {
+    asks_for_records_ = false;
+    if (!entries) return;
+    std::set<VmId> living;
+    for (const Entry& entry : *entries) {
+      if (const Result<VmRecord> record = decode_record(entry); record && !record->goal.deleted)
+        living.insert(record->id);
+    }
+    for (const Original& original : std::span(originals_).first(asked)) {
+      if (living.contains(original.id)) continue;
+      clerk_->run([&clerk = *clerk_, original] {
+        clerk.deletions.add({original.copy.name, original.id}, {.time_ms = original.time_ms,
+                                                                .generation = original.copy.generation,
+                                                                .replaced = true,
+                                                                .set_aside = original.set_aside});
+      });
+    }
+    originals_.erase(originals_.begin(), originals_.begin() + static_cast<ptrdiff_t>(asked));
+  };
+  services_.leases.list(std::string(kVmKeyPrefix), life_.guard(listed));
 }
 
 Result<Backups::Wished> Backups::replace_base(const VmStatus& vm, uint64_t base) {

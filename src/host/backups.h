@@ -3,6 +3,7 @@
 #pragma once
 
 #include "backup/world.h"
+#include "base/lifetime.h"
 #include "host/label_keeper.h"
 #include "host/services.h"
 
@@ -35,16 +36,26 @@ class Backups {
     ImageProgress images;
     bool chosen = true;  // Until its record shows otherwise.
     bool deleted = false;
-    VmId replaces;  // As in VmStatus, until this VM has a backup of its own.
+    VmId replaces;              // As in VmStatus, until this VM has a backup of its own.
+    bool stands_alone = false;  // It has run, and has a base of its own. Only its holder knows.
     uint64_t wish = 0;
     CheckpointNumber reached = 0;  // As far as this host knows.
     std::shared_ptr<const storage::ImageReader> reader;
+  };
+
+  // A VM that a deleted copy had replaced.
+  struct Original {
+    VmId id;
+    VmRecord copy;
+    int64_t time_ms = 0;
+    bool set_aside = false;  // As in backup::Deletion.
   };
 
   void tick();
   void look();
   void note_deletions();
   void mark_deleted(const VmRecord& record, VmId vm, const Watched& watched);
+  void mark_lost_originals();
   void note_originals(const std::vector<VmStatus>& held);
   std::optional<backup::Source> watch(Watched& watched, ImageProgress images);
   void on_damage(const ImageProgress& before, const std::string& why);
@@ -59,7 +70,10 @@ class Backups {
   std::vector<backup::Look::Applied> applied_;
   std::map<VmId, BackupStatus> statuses_;
   uint64_t sent_bytes_ = 0;
+  std::vector<Original> originals_;  // Until the lease store has said whether they still exist.
+  bool asks_for_records_ = false;
   std::unique_ptr<Clerk> clerk_;
+  Lifetime life_;
 };
 
 }  // namespace keel::host

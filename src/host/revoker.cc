@@ -36,7 +36,10 @@ Result<Revocation> read_revocation(const Exchange& exchange) {
   const auto now = static_cast<uint64_t>(wall_clock_ns());
   const Result<uint64_t> until = exchange.number("issued_until_ns", now);
   if (!until) return pass_on(until);
-  if (std::cmp_greater(std::max(*until, now) - std::min(*until, now), kLargestSkew.count()))
+  const Result<uint64_t> restored = exchange.number("restored", 0);
+  if (!restored) return pass_on(restored);
+  const uint64_t earlier = *restored != 0 ? now : std::min(*until, now);
+  if (std::cmp_greater(std::max(*until, now) - earlier, kLargestSkew.count()))
     return fail(Errc::invalid, "the caller's clock and this host's are over {} minutes apart",
                 kLargestSkew / 1min);
   const Revocation revocation{holder->holder(), static_cast<int64_t>(*until),
@@ -125,7 +128,7 @@ void Revoker::add_routes(Router& router) {
       timely ? on_exchange(exchange) : exchange.refuse(timely.error());
     });
   };
-  router.add({"POST", kRevokeTarget, to_revoke, {"holder", "issued_until_ns", "keep"}});
+  router.add({"POST", kRevokeTarget, to_revoke, {"holder", "issued_until_ns", "keep", "restored"}});
   router.add({"POST", kExchangeTarget, to_exchange, {}, Access::hosts, kMostRevokedBytes});
   router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list), {"gates", "stored"}});
 }

@@ -155,6 +155,21 @@ Result<Identity> read_identity(const std::filesystem::path& certificate_file) {
   });
 }
 
+Result<std::vector<std::string>> read_fingerprints(const std::filesystem::path& file) {
+  return read_file(file).and_then([&](const std::string& pem) -> Result<std::vector<std::string>> {
+    std::vector<std::string> all;
+    const Bio reader = reader_of(pem);
+    while (const Certificate next{PEM_read_bio_X509(reader.get(), nullptr, nullptr, nullptr)}) {
+      std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+      KEEL_ASSERT(X509_digest(next.get(), EVP_sha256(), digest.data(), nullptr) == 1);
+      all.push_back(fmt::format("{:02x}", fmt::join(digest, "")));
+    }
+    const std::string why = openssl_error();  // The end of the file leaves one too.
+    if (all.empty()) return fail(Errc::invalid, "{} has no PEM certificate: {}", file.string(), why);
+    return all;
+  });
+}
+
 Result<Credentials> make_authority(const std::string& name, std::chrono::days validity) {
   const Extensions extensions{{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                               {NID_key_usage, "critical,keyCertSign,cRLSign"},

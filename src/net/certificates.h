@@ -33,6 +33,9 @@ struct Credentials {
 
 Result<Identity> read_identity(const std::filesystem::path& certificate_file);
 
+// The SHA-256 of each certificate in the file, in hexadecimal.
+Result<std::vector<std::string>> read_fingerprints(const std::filesystem::path& file);
+
 Result<Credentials> make_authority(const std::string& name,
                                    std::chrono::days validity = std::chrono::days(3650));
 

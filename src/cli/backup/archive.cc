@@ -242,6 +242,12 @@ Result<std::vector<Backup>> Archive::choose_current(const std::set<backup::VmFol
   std::vector<Backup> current;
   for (auto& [name, namesakes] : by_names) {
     if (namesakes.size() > 1) std::erase_if(namesakes, is_passed_over);
+    // What a prune has left of a copy must not hide the backup that it was made from.
+    if (std::ranges::any_of(namesakes, [](const Backup& each) { return each.tenure.is_set_aside; })) {
+      std::erase_if(namesakes, [](const Backup& each) {
+        return !each.error && !each.newest && each.tenure.deleted_ms && !each.tenure.is_set_aside;
+      });
+    }
     current.push_back(choose_bearer(namesakes));
   }
   std::vector<std::string> deleted;

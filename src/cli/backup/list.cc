@@ -32,7 +32,8 @@ Result<> add_history(BackupLine& line, backup::History& history) {
 Result<BackupLine> describe(bool with_history, Backup& backup) {
   const std::optional<int64_t>& deleted_ms = backup.tenure.deleted_ms;
   BackupLine line{{{"latest", backup.instant ? instant_json(*backup.instant) : Json()},
-                   {"deleted", deleted_ms ? Json(ms_text(*deleted_ms)) : Json()}},
+                   {"deleted", deleted_ms ? Json(ms_text(*deleted_ms)) : Json()},
+                   {"set_aside", backup.tenure.is_set_aside}},
                   backup.instant ? "latest " + ms_text(backup.instant->time_ms) : "nothing whole"};
   if (with_history) KEEL_TRY(add_history(line, *backup.history));
   if (backup.description) {
@@ -40,7 +41,8 @@ Result<BackupLine> describe(bool with_history, Backup& backup) {
         {{"labels", backup.description->labels}, {"hostnames", backup.description->hostnames}});
     line.text += "  " + labels_text(backup.description->labels);
   }
-  if (deleted_ms) line.text += "  DELETED " + ms_text(*deleted_ms);
+  if (deleted_ms)
+    line.text += (backup.tenure.is_set_aside ? "  SET ASIDE " : "  DELETED ") + ms_text(*deleted_ms);
   return line;
 }
 

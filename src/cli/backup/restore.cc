@@ -1,12 +1,15 @@
 // keel backup restore
+#include "backup/revocation_copies.h"
 #include "base/hash.h"
 #include "cli/backup/bulk.h"
 #include "cli/backup/commands.h"
+#include "cli/revoke.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "cli/vm_accept.h"
 #include "cli/vm_expose.h"
 #include "cli/vm_import.h"
+#include "net/certificates.h"
 #include "protocol/limits.h"
 #include "protocol/wire/reasons.h"
 #include "storage/try.h"
@@ -222,6 +225,14 @@ Result<> restore(Cli& cli, ApiClient& api, const Options& options) {
   const auto connect = [&] { return ApiClient(*profile, api.tls()); };
   Result<std::vector<Backup>> backups = choose(**archive, connect, options, listing->at("vms"));
   KEEL_TRY(backups);
+  // All of them, whatever the instant, and before any VM can take a request.
+  if (!options.drill) {
+    KEEL_TRY(read_fingerprints(profile->tls.ca)
+                 .and_then([&](const auto& authorities) {
+                   return backup::read_revocations((*archive)->store(), authorities);
+                 })
+                 .and_then([&](const std::string& lines) { return restore_revocations(cli, api, lines); }));
+  }
 
   std::atomic<size_t> held = 0;
   for_each_backup(cli, **archive, *backups, "restoring", [&](Backup& backup) {

@@ -61,8 +61,9 @@ Result<BackupLine> prune(Archive& archive, const Options& options, Backup& backu
   backup::History& history = *backup.history;
   KEEL_TRY(history.list_all());
   const backup::Tenure tenure = backup::Tenure::of(history);
-  const bool is_over = options.archive.deleted && tenure.is_deleted_by(archive.time_ms()) &&
-                       tenure.last_ms <= archive.time_ms() && backup.doubt.empty();
+  const bool is_due = options.archive.deleted && tenure.is_deleted_by(archive.time_ms()) &&
+                      tenure.last_ms <= archive.time_ms() && backup.doubt.empty();
+  const bool is_over = is_due && (!tenure.is_set_aside || !options.archive.id.empty());
   const uint64_t first_kept = is_over          ? UINT64_MAX
                               : backup.instant ? history.first_needed_from(*backup.instant)
                                                : 0;
@@ -90,6 +91,11 @@ Result<BackupLine> prune(Archive& archive, const Options& options, Backup& backu
       fmt::format("{} {} objects, {:.1f} MiB", verb, names.size(), static_cast<double>(bytes) / MiB)};
   if (hidden) line.text += "; the bucket keeps their versions until a rule of its own expires those";
   if (may_hide) line.text += "; a bucket with versioning would only hide them";
+  if (is_due && !is_over) {
+    line.text +=
+        fmt::format("; only an unused copy of it was deleted, so its last instant stays without --id {}",
+                    to_hex(backup.vm.id.value));
+  }
   if (!backup.doubt.empty()) line.text += "; it kept what is in doubt: " + backup.doubt;
   return line;
 }
