@@ -638,6 +638,7 @@ paths:
                   original_may_run: {type: boolean}
                   given_up_hosts: {type: array, items: {type: string}, description: Those that may be running a deleted original or what a forced recovery gave up}
                   other_copy: {type: [string, "null"], description: "Why another copy may make the same calls, which needs `beside_original`"}
+                  own_work: {type: [string, "null"], description: "Why the guest may pay again with no request, if it may"}
                   taken_requests:
                     type: array
                     description: Those that the guest will go on with, whatever their clients do
@@ -1309,6 +1310,7 @@ paths:
       parameters:
         - {name: holder, in: query, required: true, example: "client:branch-7", schema: {type: string}}
         - {name: issued_until_ns, in: query, description: By default the host's time. It must be within 5 minutes of that, schema: {type: integer}}
+        - {name: restored, in: query, description: "1 for a revocation from a backup, whose time may be long past", schema: {type: integer}}
         - {name: keep, in: query, description: The serial number of a certificate to spare, schema: {type: string}}
       responses:
         "200":

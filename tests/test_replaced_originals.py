@@ -1,11 +1,14 @@
 """What an original may still do once a copy has replaced it."""
 
 import re
+import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
-from harness import wait_for
+from harness import CommandFailed, wait_for
+from harness.connections import create_redis, tunnel
 from https_receiver import Receiver
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
@@ -153,3 +156,30 @@ def test_so_does_one_that_no_copy_lists(start_cluster, callee_program, tmp_path)
     except TimeoutError as refusal:  # A closed VM keeps its callers waiting.
         answer = refusal
     assert "replaced by its copy" in str(answer)
+
+
+def test_a_replaced_original_confirms_nothing_over_tcp(start_cluster, tmp_path):
+    c = start_cluster(hosts=3, racks=3, lease_members=1)
+    create_redis(c, "ledger", tmp_path / "root", "--listen", 6379)
+
+    def books(connection):
+        with suppress(ConnectionError):
+            connection.sendall(b"INCR entries\r\n")
+            return connection.recv(100)
+
+    def lets_in():
+        with suppress(CommandFailed), tunnel(c, "ledger", 6379):
+            return True
+
+    with tunnel(c, "ledger", 6379) as way, socket.create_connection(way.ports[6379], 30) as connection:
+        assert books(connection) == b":1\r\n"
+        c.keel("vm", "export", "ledger", tmp_path / "export")
+        c.keel("vm", "import", "copy", tmp_path / "export")
+        c.wait_for_vm("copy", lambda vm: vm["protected"])
+        assert not review(c, "copy", "--replace", "--withdrawn", "--calls")["held"]
+        assert not books(connection)
+    assert "replaced by its copy" in c.vm("ledger")["reason"]
+    wait_for(lambda: not lets_in(), "every host to refuse tunnels")
+    c.dev("kill", c.wait_until_protected("ledger")["primary"])
+    c.wait_for_vm("ledger", lambda vm: vm["generation"] > 1 and "replaced by its copy" in vm["reason"])
+    assert not lets_in()

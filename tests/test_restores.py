@@ -14,6 +14,7 @@ from backup_store import Store, await_backups, needs_s3
 from harness import BUILD, Teller, tally, wait_for
 from harness.cluster import run
 from harness.s3 import S3Server
+from test_copy_reviews import review
 from test_runbook import HOSTS, SECTIONS, Site, open_site
 
 VMS = [f"vm{number:02}" for number in range(100)]
@@ -54,6 +55,29 @@ def test_a_request_that_the_guest_had_taken_is_shown_and_can_be_dropped(tmp_path
         assert c.send("books", "go") == "sound 0"
         assert json.loads(c.call(*request, patience=30).body)["error"] == "abandoned"
         assert sum(entry["kind"] == "applied" for entry in c.audit()) == 1
+
+
+def test_a_bulk_accept_leaves_out_a_job_that_has_not_finished(start_cluster, tmp_path):
+    c = start_cluster(hosts=3, racks=3, lease_members=1)
+    c.create_vm("teller", "bookkeeper", disk_mib=1)
+    c.send("teller", "pay early")
+    c.create_vm("payroll", "starter", args=["pay=first"], run="january")
+    c.wait_for_vm("payroll", lambda vm: vm["swaps_answered"] == 1)
+    for name, request in ("teller", "pay late"), ("payroll", "do pay=second"):
+        c.keel("vm", "export", name, tmp_path / name)
+        c.send(name, request)
+        c.wait_for_vm(name, lambda vm: vm["swaps_answered"] == 2)
+        c.keel("vm", "import", name + "-2", tmp_path / name)
+        c.wait_for_vm(name + "-2", lambda vm: vm["protected"])
+        c.keel("vm", "label", name + "-2", "restored=yes")
+        assert review(c, name + "-2", "--replace")["held"]
+
+    for options in ([], ["--with-taken"]):
+        reports = review(c, "restored=yes", "--listed", "--calls", *options)["vms"]
+        assert {name: report["held"] for name, report in reports.items()} == {"teller-2": False,
+                                                                              "payroll-2": True}
+    assert reports["payroll-2"]["own_work"]
+    assert not review(c, "payroll-2", "--listed")["held"]
 
 
 def test_a_restore_drill(tmp_path):

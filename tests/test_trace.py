@@ -9,6 +9,7 @@ import pytest
 from harness import BUILD
 from harness.cluster import run, wait_for
 from harness.teller import Teller
+from test_backup_choices import lose_lease_store
 from test_copy_reviews import recover_from
 from test_gateway import Web, program  # noqa: F401
 
@@ -89,6 +90,11 @@ def test_nor_one_that_a_forced_recovery_may_have_lost(start_cluster):
     send(c, 1, "count")
     c.wait_until_protected("teller")
     recover_from(c, "teller", "h3")
+    assert "by force" in trace(c, 2)["doubt"]
+
+    c.wait_until_protected("teller")
+    lose_lease_store(c)
+    c.wait_until_protected("teller")
     assert "by force" in trace(c, 2)["doubt"]
 
 

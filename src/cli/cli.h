@@ -43,12 +43,16 @@ class Cli {
   // For a command that has printed its findings and must not exit with 0.
   void set_exit(Exit exit) { exit_ = exit; }
   Exit exit() const { return exit_; }
+  // A selector has chosen the command's VM, so nobody may have looked at that one.
+  bool is_bulk() const { return is_bulk_; }
+  void set_bulk() { is_bulk_ = true; }
 
  private:
   void report(const Error& error);
 
   CLI::App& app_;
   bool json_ = false;
+  bool is_bulk_ = false;
   std::string profile_;
   Exit exit_ = Exit::ok;
 };

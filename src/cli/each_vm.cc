@@ -191,6 +191,7 @@ Result<Exit> for_each_vm(Cli& cli, CLI::App& command, const std::function<Exit()
     return fail(Errc::conflict, "{} matches {} VMs: {}. To {} them all, add --yes", selector, vms->size(),
                 some_of(*vms), command.get_name());
   }
+  cli.set_bulk();
   if (is_for_many(command))
     return run_all(*option, *vms, run).map([&](const auto& results) {
       return print_all(cli, *vms, results);

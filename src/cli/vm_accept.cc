@@ -76,6 +76,25 @@ std::string describe_taken(const Json& report) {
       some_of(names));
 }
 
+std::string describe_own_work(const Json& report) {
+  const Json why = report.value("own_work", Json());
+  if (why.is_null()) return "";
+  return fmt::format("Its guest may pay again with no request from anyone, since {}.\n", word(why));
+}
+
+// --listed rests on the operator's word that no client will repeat a request. Empty if that is enough.
+std::string why_not_as_listed(const Cli& cli, const Options& options, const Json& report) {
+  if (!report.at("held")) return "";
+  if (cli.is_bulk()) {
+    const std::string own_work = report.contains("own_work")
+                                     ? describe_own_work(report)
+                                     : "Its host is too old to say whether it pays with no request.\n";
+    if (!own_work.empty()) return "until you accept it by its name. " + own_work + describe_taken(report);
+  }
+  const std::string taken = options.with_taken ? "" : describe_taken(report);
+  return taken.empty() ? "" : "without --with-taken. " + taken;
+}
+
 Result<GivenDecisions> given_outcomes(ApiClient& api, const Options& options) {
   if (options.outcomes_file.empty()) return {};
   const Result<Json> report = review_copy(api, options.vm);
@@ -112,9 +131,8 @@ Result<> accept(Cli& cli, ApiClient& api, const Options& options) {
   if (options.listed) {
     const Result<Json> report = review_copy(api, options.vm);
     if (!report) return pass_on(report);
-    const std::string taken = describe_taken(*report);
-    if (report->at("held") && !taken.empty() && !options.with_taken) {
-      cli.print(*report, fmt::format("{} stays held without --with-taken. {}", options.vm, taken));
+    if (const std::string why = why_not_as_listed(cli, options, *report); !why.empty()) {
+      cli.print(*report, fmt::format("{} stays held {}", options.vm, why));
       cli.set_exit(Exit::refused);
       return {};
     }
@@ -206,7 +224,7 @@ std::string describe_review(const Json& report) {
         "again as new ones. Compare its books with those of each service and VM at the other end.\n",
         vm);
   }
-  details += describe_taken(report);
+  details += describe_own_work(report) + describe_taken(report);
   const std::string accept = fmt::format("keel vm accept {}{}{}{}", vm, swaps.empty() ? "" : ' ' + swaps,
                                          open ? " --resend-open" : "", calls ? " --calls" : "");
   if (const auto hosts = report.value("given_up_hosts", std::vector<std::string>()); !hosts.empty()) {
@@ -256,9 +274,9 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
       ->excludes(replace);
   add_withdrawn_flag(command, options->withdrawn)->needs(replace);
   command
-      .add_flag(
-          "--listed", options->listed,
-          "Accept the final range of a fenced original, whatever it is. VM can then be a selector of many")
+      .add_flag("--listed", options->listed,
+                "Accept the final range of a fenced original, whatever it is. A selector leaves out VMs that "
+                "pay unasked")
       ->excludes(swaps, replace);
   command
       .add_flag("--with-taken", options->with_taken,

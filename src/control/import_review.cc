@@ -2,6 +2,7 @@
 
 #include "control/copy_marks.h"
 #include "control/original.h"
+#include "control/own_work.h"
 #include "protocol/calls/call_book.h"
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/inquiry.h"
@@ -50,6 +51,9 @@ class Review : public std::enable_shared_from_this<Review> {
       for (const auto& [ticket, taken] : state.open)
         taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
       own_outlets_ = state.outlets_in_use();
+      own_work_ = own_work_in(state);
+      can_call_ = !request_.copy.goal.network.empty() ||
+                  (state.program && !http_outlets_in(state.program->environment).empty());
       if (is_held_) read_copy(state);
       return std::vector<DeviceEvent>();
     };
@@ -133,7 +137,8 @@ class Review : public std::enable_shared_from_this<Review> {
                             .original_may_run = !hosts->empty(),
                             .other_copy = other_copy_,
                             .given_up = *hosts,
-                            .taken_requests = taken_requests_};
+                            .taken_requests = taken_requests_,
+                            .own_work = can_call_ ? own_work_ : ""};
       if (result.held) return done_(result);
       amend(
           [](const DeviceState&) {
@@ -270,16 +275,39 @@ class Review : public std::enable_shared_from_this<Review> {
 
   // Its fences stop only its swaps. Clients and other VMs still find it under its name, and whatever it
   // booked for them would be lost with it.
-  void close_original() {
+  void close_original(int tries = kAnnouncements) {
     const auto close = [id = origin_.id, copy = name()](const VmRecord& record) -> Result<Goal> {
       Goal goal = record.goal;
       if (record.id == id && !goal.deleted && goal.replaced_by.empty()) goal.replaced_by = copy;
       return goal;
     };
-    node_.change_goal(origin_.name, close, [this, self = shared_from_this()](const Result<VmRecord>& closed) {
-      if (!closed && closed.error().code != Errc::not_found) trouble_ = {kLeaseStore, closed.error().message};
-      trouble_ ? decide() : note_originals();
-    });
+    node_.change_goal(origin_.name, close,
+                      [this, self = shared_from_this(), tries](const Result<VmRecord>& closed) {
+                        if (closed && closed->id == origin_.id && !closed->goal.deleted)
+                          return confirm_closing(*closed, tries - 1);
+                        if (!closed && closed.error().code != Errc::not_found)
+                          trouble_ = {kLeaseStore, closed.error().message};
+                        trouble_ ? decide() : note_originals();
+                      });
+  }
+
+  // A holder that does not answer cannot be waited for, since its loss may be why there is a copy. Any other
+  // will find the word in the record that it claims.
+  void confirm_closing(const VmRecord& original, int tries_left) {
+    const auto answered = [this, self = shared_from_this(), original, tries_left](const auto& reports) {
+      const auto is_open = [&](const VmStatus& vm) {
+        // A holder of 0.7.0 does not say, and closes all but TCP.
+        return vm.id == original.id && vm.state == VmState::running &&
+               !vm.is_replaced.value_or(original.goal.network.empty());
+      };
+      if (reports.empty() || std::ranges::none_of(reports.begin()->second.vms, is_open))
+        return note_originals();
+      if (tries_left > 0) return close_original(tries_left);
+      done_(fail(Errc::unavailable,
+                 "{} is held: its original {} still takes work on {}. Stop that, and try again", name(),
+                 original.name, original.holder));
+    };
+    node_.survey({original.holder}, original.name, kSurveyWait, answered);
   }
 
   // The lease store may be restored before the original's hosts have heard of its end, and likewise those of
@@ -425,6 +453,9 @@ class Review : public std::enable_shared_from_this<Review> {
       result.risks.push_back(each.risk);
       result.findings.push_back(*each.findings);
     }
+    if (can_call_ ||
+        std::ranges::any_of(result.risks, [](const Risk& risk) { return risk.swaps.has_value(); }))
+      result.own_work = own_work_;
     const auto store = [&](const DeviceState& state) {
       std::vector<DeviceEvent> events = hold_events(state, origin_, result.risks, runs_alone(), reason);
       if (may_run && has_calls_ && state.origin)
@@ -464,6 +495,8 @@ class Review : public std::enable_shared_from_this<Review> {
   device::Origin origin_;
   Secrets secrets_;
   std::vector<RequestKey> taken_requests_;
+  std::string own_work_;
+  bool can_call_ = false;  // Its own program can, or use TCP.
   lineage::Ancestors ancestors_;
   OutletNames call_outlets_;  // This and the next are the export's.
   uint64_t last_restart_ = 0;

@@ -82,7 +82,7 @@ void add_edge(Registry& out, const PacketEdge::Status& edge) {
 // A drill, and a job that has done its work, need no operator in whatever state they are.
 std::string_view state_label(const VmStatus& vm) {
   if (vm.drill) return "drill";
-  const bool is_job = vm.program && vm.program->kind == declared::kJob;
+  const bool is_job = vm.program && !vm.program->run.empty();
   return is_job && vm.state == VmState::exited && vm.exit == GuestExit{}
              ? "finished"
              : std::string_view(to_string(vm.state));

@@ -1,6 +1,7 @@
 keel_library(keel_protocol
   SOURCES
     calls/attempt_log.cc
+    calls/call_ages.cc
     calls/call_book.cc
     calls/call_clock.cc
     calls/call_cycles.cc

@@ -101,7 +101,7 @@ std::vector<HostId> VmView::awaited() const {
 }
 
 bool output_waits(const VmStatus& vm) {
-  if (vm.state == VmState::running) return !vm.reason.empty();
+  if (vm.state == VmState::running) return vm.output_waits.value_or(!vm.reason.empty());
   const auto owes = [](const StreamStatus& stream) {
     return stream.answered < stream.issued && !stream.trouble.empty();
   };

@@ -60,10 +60,12 @@ void Calls::check() const {
 void Calls::resume() {
   pages_.emplace(
       journal_, cache_, [this] { return context_.ports.clock.random(); }, [this] { return context_.now(); });
+  ages_.recall();
   std::vector<Call> undated;  // A holder of 0.5.0 has settled these.
   for (const auto& [id, call] : book_.all()) {
     if (call.stage == CallStage::open) {
       begin(call);
+      open_.at(id).earlier = ages_.before_this_holder(id);
       note_life_of_sender(call);
       schedule(id, context_.now());
       if (call.pause > 0s) routes_[call.outlet] = {.pause = call.pause, .pause_ends = context_.now()};

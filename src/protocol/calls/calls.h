@@ -17,6 +17,7 @@
 #pragma once
 
 #include "protocol/calls/attempt_log.h"
+#include "protocol/calls/call_ages.h"
 #include "protocol/calls/call_book.h"
 #include "protocol/calls/call_clock.h"
 #include "protocol/calls/call_kind.h"
@@ -131,6 +132,7 @@ class Calls final : public Device {
     State state = State::uncommitted;
     Time due = kLongAgo;
     Time since;
+    Duration earlier{};  // For which it had been open before this holder.
     bool report_came = false;
     bool lacks_room = false;     // It is here only until the pages have shown whether its key is known.
     bool maybe_sent = false;     // By this holder.
@@ -291,6 +293,7 @@ class Calls final : public Device {
   // calls_tracing.cc
   void describe_in_trace(const Call& call, TracedCall& traced) const;
   std::optional<Duration> age_of_oldest() const;  // Of the payments that have no outcome yet.
+  void record_ages();
 
   Context& context_;
   const VmRecord& record_;
@@ -299,6 +302,7 @@ class Calls final : public Device {
   Debts& debts_;
   Hooks hooks_;
   CallBook book_;
+  CallAges ages_{journal_};
   std::optional<CallPages> pages_;
   CallClock clock_;
   const Time began_;

@@ -17,6 +17,7 @@ void Calls::hand_over() {
   if (std::exchange(handed_over_, true)) return;
   store_answers();
   leave_flights();
+  record_ages();
   for (const auto& [id, open] : open_) {
     Call call = *book_.find(id);
     if (!is_mine(call) && !open.report_came) continue;

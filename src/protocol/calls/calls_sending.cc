@@ -145,6 +145,7 @@ void Calls::tick(bool guest_runs) {
   if (handed_over_) return;
   follow_debts();
   if (!guest_runs) store_answers();
+  if (ages_.is_out_of_date(age_of_oldest().value_or(Duration{}))) record_ages();
   const auto has_key = [this](const auto& open) { return !book_.find(open.first)->key_header.empty(); };
   if (clock_.is_set() && std::ranges::any_of(open_, has_key)) clock_.follow_members();
 }

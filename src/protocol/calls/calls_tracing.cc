@@ -62,9 +62,19 @@ std::vector<TracedCall> Calls::trace(const std::string& key) {
 
 std::optional<Duration> Calls::age_of_oldest() const {
   for (const auto& [id, open] : open_) {
-    if (open.state != Open::State::answered && book_.find(id)->has_effect) return context_.now() - open.since;
+    if (open.state != Open::State::answered && book_.find(id)->has_effect)
+      return open.earlier + (context_.now() - open.since);
   }
   return std::nullopt;
+}
+
+void Calls::record_ages() {
+  std::vector<std::pair<CallId, Duration>> ages;
+  for (const auto& [id, open] : open_) {
+    if (open.state != Open::State::answered && book_.find(id)->has_effect)
+      ages.emplace_back(id, open.earlier + (context_.now() - open.since));
+  }
+  ages_.record(ages);
 }
 
 }  // namespace keel

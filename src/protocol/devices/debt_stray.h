@@ -23,6 +23,7 @@ class Stray {
 
   explicit Stray(Journal& journal) : journal_(journal) {}
   void recall();
+  static bool in(const DeviceState& state);
 
   // An abandonment needs no `set`, so one that a holder of 0.6.0 has made counts too.
   bool is_set() const { return note_.is_set || note_.abandoned != last_abandoned(); }

@@ -42,8 +42,8 @@ const network::Rules& GuestNetwork::wanted_rules() const {
   static const network::Rules kNone;
   const network::Rules& rules = tenure_.rules();
   const DeviceState& state = tenure_.state();
-  return rules.empty() || state.import.open || lineage::is_drill(state) || tcp_hold::in(state) ? kNone
-                                                                                               : rules;
+  if (rules.empty() || state.import.open || lineage::is_drill(state) || tcp_hold::in(state)) return kNone;
+  return tenure_.replaced_by().empty() ? rules : kNone;
 }
 
 bool GuestNetwork::refresh_basis() {

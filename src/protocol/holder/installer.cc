@@ -31,6 +31,7 @@ Bytes Installer::install(const Program& program, Duration up_after, const Bytes&
   changes.append(image.view());
   tenure_.note(EventKind::restarted, fmt::format("sha256 {}; {}", program.sha256, why));
   tenure_.activity.program_changed();
+  if (ReplyTally::in(tenure_.state()).count > 0) ReplyTally::save(tenure_.journal, {});
   if (auto retired = retire_secrets(journal.state())) journal.record(std::move(*retired));
   tenure_.debts.change_program();
   journal.record(device::Ended{});

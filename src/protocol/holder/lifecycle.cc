@@ -3,7 +3,6 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "protocol/devices/inbox.h"
-#include "protocol/devices/inbox_notes.h"
 #include "protocol/holder/import.h"
 #include "protocol/wire/reasons.h"
 
@@ -60,12 +59,9 @@ std::string Lifecycle::why_closed() const {
   if (now == Stage::importing) return "the VM is being imported";
   if (now == Stage::exited && !restart_ && !means_.installer.policy_restarts())
     return "the VM's guest has exited";
-  const Goal& goal = tenure_.record().goal;
-  const std::string copy = goal.replaced_by.empty()
-                               ? inbox_notes::replaced_by(tenure_.state(), tenure_.meta().vm)
-                               : goal.replaced_by;
-  if (!copy.empty()) return "the VM has been replaced by its copy " + copy;
-  return goal.run ? "" : "the VM is stopped";
+  if (const std::string copy = tenure_.replaced_by(); !copy.empty())
+    return "the VM has been replaced by its copy " + copy;
+  return tenure_.record().goal.run ? "" : "the VM is stopped";
 }
 
 void Lifecycle::advance(bool handing_over) {

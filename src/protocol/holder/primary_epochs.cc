@@ -114,7 +114,7 @@ bool Primary::is_plausible(const Epoch& epoch) {
 void Primary::note_activity(const Epoch& epoch, const Secrets& secrets) {
   Activity& activity = tenure_.activity;
   const std::deque<GuestInput>& untaken = guest_.untaken();
-  activity.open_epoch(tenure_.group.log().last().number + 1, tenure_.context.now(), state().program);
+  activity.open_epoch(tenure_.group.log().last().number + 1, tenure_.context.now(), state());
   activity.count(epoch);
   size_t open = state().open.size();
   uint32_t taken = 0;
@@ -134,9 +134,12 @@ void Primary::note_activity(const Epoch& epoch, const Secrets& secrets) {
     if (in_order || open <= 1) activity.issued(id.pack(), outlet, secrets.hide(swap.key), open, in_order);
   }
   take_until(epoch.inputs_taken);
+  const LatestReplies before = activity.latest_replies();
   for (const GuestReply& reply : epoch.replies) {
     if (const auto error = activity.replied(reply)) tenure_.context.ports.observer.service_failed(*error);
   }
+  // It stops changing once it is full of successes.
+  if (activity.latest_replies() != before) ReplyTally::save(tenure_.journal, activity.latest_replies());
 }
 
 void Primary::record_epoch(Epoch& epoch, Secrets& secrets) {

@@ -50,6 +50,7 @@ void Primary::describe(VmStatus& status) const {
   for (const Device* device : devices_) device->describe(status);
   status.pending = output_.pending();
   status.usage = tenure_.activity.usage();
+  status.usage.latest = ReplyTally::in(state());
   RolloutMark mark = RolloutMark::in(state());
   status.rollout_fence = mark.fence;
   status.rollout_base = std::move(mark.base);
@@ -60,11 +61,18 @@ void Primary::describe(VmStatus& status) const {
   status.ever_paid = debts.has_ever_paid();
   status.owed_swaps = debts.count();
   status.held = debts.holds_program() && tenure_.record().goal.run;
+  status.is_replaced = !tenure_.replaced_by().empty();
   describe_program(status);
 
   lifecycle_.describe(status);
-  if (status.state == VmState::running && status.reason.empty())
-    status.reason = trouble(status.stuck_requests);
+  if (status.state == VmState::running) {
+    if (status.reason.empty()) status.reason = trouble(status.stuck_requests);
+    status.output_waits = !status.reason.empty();
+    if (const std::string remark =
+            *status.is_replaced ? lifecycle_.why_closed() : network_.device().refusal();
+        !remark.empty())
+      status.reason += (status.reason.empty() ? "" : "; ") + remark;
+  }
   // Its committed swaps are still owed.
   if ((status.state == VmState::stopped || status.state == VmState::exited) &&
       status.swaps_answered < status.swaps_issued && !streams_.trouble().empty())

@@ -1,6 +1,7 @@
 #include "protocol/holder/tenure.h"
 
 #include "protocol/calls/call_book.h"
+#include "protocol/devices/inbox_notes.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/releases/guest_sizes.h"
 #include "protocol/releases/rule_changes.h"
@@ -15,6 +16,12 @@ void LeasedClock::count(Time now, Time lease_deadline) {
 
 bool Tenure::is_let_run() const {
   return record().goal.run && !debts.holds_program() && !call_hold::in(state());
+}
+
+// A rebuilt record may have forgotten it.
+std::string Tenure::replaced_by() const {
+  const std::string& recorded = record().goal.replaced_by;
+  return recorded.empty() ? inbox_notes::replaced_by(state(), meta().vm) : recorded;
 }
 
 bool Tenure::serves_http() const {

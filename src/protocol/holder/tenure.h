@@ -39,6 +39,9 @@ struct Tenure {
   bool leased() const { return context.now() < group.lease_deadline(); }
   // The VM is not stopped, and its program is not held back.
   bool is_let_run() const;
+  // The copy that has taken the VM's place, or empty. Whatever the VM confirmed after that would be deleted
+  // with it, so no device may give it new work.
+  std::string replaced_by() const;
   bool serves_http() const;
   // The TCP rules of its present program, until the next call. Those in the record may be a release behind.
   const network::Rules& rules() const;

@@ -1,12 +1,25 @@
 #include "protocol/holder/unrecorded.h"
 
 #include "protocol/devices/inbox_notes.h"
+#include "protocol/state/extension_kinds.h"
 #include "protocol/wire/senders.h"
 
 namespace keel {
+namespace {
+
+bool was_recovered(const DeviceState& state) {
+  return state.extensions.contains({extension::kRecovered, ""});
+}
+
+}  // namespace
+
+void note_forced_recovery(Journal& journal) {
+  if (!was_recovered(journal.state())) journal.record(device::Extension{extension::kRecovered, "", "1"});
+}
 
 std::string gap_in_record(const DeviceState& state, const VmRecord& record) {
-  if (record.forced) return "The VM was recovered by force, and has forgotten what it did last before that";
+  if (was_recovered(state))
+    return "The VM was recovered by force, and has forgotten what it did last before that";
   if (state.import.parts > 0 || state.import.open)
     return "The VM is a copy, and does not know what its original did afterwards";
   if (!record.goal.replaced_by.empty() || !inbox_notes::replaced_by(state, record.id).empty())

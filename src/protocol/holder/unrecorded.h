@@ -3,13 +3,16 @@
 #pragma once
 
 #include "protocol/records/record.h"
-#include "protocol/state/state.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
 
 // Why the VM may not know of all that has run under its name. Empty if it does.
 std::string gap_in_record(const DeviceState& state, const VmRecord& record);
+
+// The record says so too, but a rebuild of the lease store may have to do without that.
+void note_forced_recovery(Journal& journal);
 
 // For Fate::doubt.
 std::string doubt_about(const Fate& fate, const DeviceState& state, const VmRecord& record);

@@ -197,6 +197,11 @@ void Device::send(const Exit& exit, Bytes packets) {
   hooks_.send(*edge, {holder_.vm, holder_.generation, exit.tunnel, std::move(packets)});
 }
 
-std::string Device::trouble() const { return dial_trouble_.empty() ? names_.trouble() : dial_trouble_; }
+std::string Device::trouble() const {
+  const std::string of_dial = dial_trouble_.at(hooks_.now());
+  return of_dial.empty() ? names_.trouble(hooks_.now()) : of_dial;
+}
+
+std::string Device::refusal() const { return refusal_.at(hooks_.now()); }
 
 }  // namespace keel::network

@@ -78,7 +78,9 @@ class Device {
   // For operators.
   ConnectionList list_connections() const { return connections_.list(hooks_.now()); }
   size_t held_bytes() const { return held_bytes_; }
-  std::string trouble() const;  // Why the guest's latest dial or look-up failed here, if it did.
+  // These two are empty unless it was lately, so they last while a program keeps trying.
+  std::string trouble() const;  // Why a dial or a look-up that the rules allow has failed here.
+  std::string refusal() const;  // A dial that they do not allow, for which nothing waits.
 
  private:
   // Where packets leave: by a tunnel, or else at an edge, or else at this host.
@@ -159,7 +161,8 @@ class Device {
   std::vector<Parcel> uncut_;  // For the next `release`.
   size_t uncut_bytes_ = 0;
   size_t held_bytes_ = 0;  // With those.
-  std::string dial_trouble_;
+  Complaint dial_trouble_;
+  Complaint refusal_;
   Lifetime life_;
 };
 

@@ -62,31 +62,34 @@ bool Device::take_segment(const Bytes& batch, std::string_view packet, const tcp
 
 // Every SYN is judged, so an entry that a guest never ends is no way around the rules.
 Connection* Device::dial(const Ends& ends, const tcp::Segment& segment) {
-  const auto fails = [&](std::string_view why) {
-    dial_trouble_ = fmt::format("the guest dialled {}, but {}", tcp::to_string(segment.destination), why);
+  const auto fails = [&](Complaint& complaint, std::string_view why) {
+    complaint = {fmt::format("the guest dialled {}, but {}", tcp::to_string(segment.destination), why),
+                 hooks_.now()};
     refuse(segment);
     return nullptr;
   };
   const ConnectRule* rule =
       filter_.rule_to_dial(ends, [&](const std::string& name) { return names_.was_told(name, ends.peer); });
   Connection* known = connections_.find(ends);
-  if (rule == nullptr || (known != nullptr && !known->permit.dialled)) return fails("no rule allows that");
+  if (rule == nullptr || (known != nullptr && !known->permit.dialled))
+    return fails(refusal_, "no rule allows that");
   if (known == nullptr && connections_.size() >= Connections::kMost)
-    return fails("it has too many connections");
+    return fails(dial_trouble_, "it has too many connections");
   if (known != nullptr && (!known->permit.tunnel || tunnels_.contains(known->permit.tunnel))) return known;
   Permit permit{.dialled = true, .name = rule->target.name};
   if (filter_.rules().goes_by_tunnel(*rule)) {
     const TunnelId* tunnel = tunnel_for(rule->target);
     if (tunnel == nullptr) {
       // The tunnel may be between two hosts, so the guest is left to try again.
-      dial_trouble_ =
+      dial_trouble_ = {
           fmt::format("the guest dialled {}, but no tunnel is open for it; see `keel connect --reverse`",
-                      to_text(rule->target));
+                      to_text(rule->target)),
+          hooks_.now()};
       return nullptr;
     }
     permit.tunnel = *tunnel;
   }
-  dial_trouble_.clear();
+  dial_trouble_ = {};
   return &connections_.open(ends, std::move(permit), hooks_.now());
 }
 

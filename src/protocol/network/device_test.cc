@@ -201,7 +201,8 @@ TEST_F(NetworkDevice, ConnectionsOutliveAFailoverThoughTheirNameHasMoved) {
 TEST_F(NetworkDevice, AGuestReachesOnlyWhatItWasGiven) {
   accept_client();
   expect_refused(packet(kDialler, at("10.8.0.2", 443), kSyn));
-  EXPECT_EQ(device().trouble(), "the guest dialled 10.8.0.2:443, but no rule allows that");
+  EXPECT_EQ(device().refusal(), "the guest dialled 10.8.0.2:443, but no rule allows that");
+  EXPECT_EQ(device().trouble(), "");
   expect_refused(packet(kDialler, {bank_address_, 9443}, kSyn));  // It has not been told that address.
   expect_refused(packet(kDialler, kBank, kAck, "with no SYN"));
   expect_refused(packet({kGuest + 1, 40000}, kBank, kSyn));

@@ -132,8 +132,8 @@ Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth)
   // The command tries again, since the acceptance may be on its way here.
   if (vm.filter.rules().empty()) {
     return fail(Errc::unavailable,
-                "the VM may not use its rules yet. After an import, a restore or a recovery, that takes "
-                "`keel vm accept --calls`");
+                "the VM may not use its rules. Unless a copy has replaced it, that takes "
+                "`keel vm accept --calls` after an import, a restore or a recovery");
   }
   if (const Result<> allowed = vm.filter.check_tunnel(attachment.tunnel.holder, attachment.uses); !allowed)
     return pass_on(allowed);

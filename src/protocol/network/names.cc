@@ -32,21 +32,26 @@ void Names::ask(std::string_view message, Time now, Respond respond) {
   if (way == Way::tunnel) return respond(dns::respond(*query, dns::Code::ok, std::array{stand_in_for(name)}));
   if (waiting_count_ >= kMostWaiting) return;
   ++waiting_count_;
+  ticked_at_ = now;
   const auto [queries, is_first] = waiting_.try_emplace(name);
   queries->second.push_back({std::move(*query), now, std::move(respond)});
   if (is_first) look_up_(name, life_.guard(std::bind_front(&Names::found, this, name)));
 }
 
 void Names::tick(Time now) {
+  ticked_at_ = now;
   for (auto& [name, queries] : waiting_) {
     if (!queries.empty() && now - queries.front().since >= kPatience && told_.contains(name))
       answer(name, queries);
   }
 }
 
+// A copy's rules are withheld until it is accepted, and lead to tunnels until it has its address. Its guest
+// knows what it was told all the same.
 void Names::drop_unnamed() {
+  if (filter_.rules().empty()) return;
   std::erase_if(told_, [this](const auto& each) {
-    if (filter_.way_to(each.first) == Way::direct) return false;
+    if (filter_.way_to(each.first) != Way::none) return false;
     journal_.record(device::Extension{extension::kToldAddresses, each.first, ""});
     return true;
   });
@@ -63,10 +68,10 @@ void Names::found(const std::string& name, const Result<std::vector<Ipv4>>& addr
     if (filter_.may_meet(address) && !has(usable, address) && usable.size() < dns::kMostAddresses)
       usable.push_back(address);
   }
-  trouble_.clear();
+  trouble_ = {.made_at = ticked_at_};
   if (usable.empty()) {
-    trouble_ = addresses ? name + " has no IPv4 address that a guest may reach"
-                         : fmt::format("cannot look up {}: {}", name, addresses.error().message);
+    trouble_.text = addresses ? name + " has no IPv4 address that a guest may reach"
+                              : fmt::format("cannot look up {}: {}", name, addresses.error().message);
   } else if (filter_.way_to(name) == Way::direct) {
     keep(name, std::move(usable));
   }

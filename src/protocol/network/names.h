@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "base/time.h"
+#include "protocol/network/complaint.h"
 #include "protocol/network/dns.h"
 #include "protocol/network/filter.h"
 #include "protocol/state/journal.h"
@@ -33,7 +34,7 @@ class Names {
   void drop_unnamed();  // After the rules have changed.
 
   bool was_told(const std::string& name, Ipv4 address) const;
-  const std::string& trouble() const { return trouble_; }  // With the latest look-up.
+  std::string trouble(Time now) const { return trouble_.at(now); }  // With the latest look-up.
 
   struct Told {
     std::vector<Ipv4> latest;
@@ -57,7 +58,8 @@ class Names {
   std::map<std::string, Told> told_;                     // As the journal has it.
   std::map<std::string, std::vector<Waiting>> waiting_;  // For each name that is being looked up.
   size_t waiting_count_ = 0;
-  std::string trouble_;
+  Complaint trouble_;
+  Time ticked_at_;  // A look-up may end long after its query.
   Lifetime life_;
 };
 

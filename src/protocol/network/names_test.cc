@@ -90,9 +90,9 @@ TEST_F(GuestNames, AnAnswerIsRecordedBeforeTheGuestHasItAndOutlivesTheHolder) {
 
 TEST_F(GuestNames, NoAnswerLeadsToAnAddressThatNoGuestMayReach) {
   EXPECT_EQ(ask_and_resolve(std::vector{ip("127.0.0.1"), ip("169.254.169.254"), ip("10.0.0.1")}), "failure");
-  EXPECT_EQ(names_->trouble(), "bank.example has no IPv4 address that a guest may reach");
+  EXPECT_EQ(names_->trouble({}), "bank.example has no IPv4 address that a guest may reach");
   EXPECT_EQ(ask_and_resolve(std::vector{ip("10.0.0.1"), ip("10.9.0.1"), ip("10.9.0.1")}), "is 10.9.0.1");
-  EXPECT_EQ(names_->trouble(), "");
+  EXPECT_EQ(names_->trouble({}), "");
 }
 
 TEST_F(GuestNames, TheLastAnswerServesWhileNameServersFail) {
@@ -123,6 +123,17 @@ TEST_F(GuestNames, AnAddressLapsesOnlyAfterManyNewerOnesOrWithItsRule) {
   resolve(std::vector{first});
   EXPECT_EQ(answers_.back(), "failure");
   EXPECT_TRUE(journal_.state().extensions.empty());
+}
+
+TEST_F(GuestNames, AnAddressOutlastsRulesThatAreWithheldOrLeadToATunnel) {
+  ask_and_resolve(std::vector{ip("10.9.0.1")});
+  Rules without_address = filter_.rules();
+  without_address.address = 0;
+  for (const Rules& meanwhile : {Rules{}, without_address}) {
+    filter_ = Filter(meanwhile, 0, {});
+    names_->drop_unnamed();
+    EXPECT_TRUE(names_->was_told("bank.example", ip("10.9.0.1")));
+  }
 }
 
 TEST_F(GuestNames, QueriesShareOneLookUpAndAreBounded) {

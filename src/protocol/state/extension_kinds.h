@@ -36,7 +36,8 @@ enum Kind : uint32_t {
   // Copies.
   kAncestor = 10,  // One for each, by id.
   kUnstarted = 11,
-  kDrill = 350,  // An older holder must not meet it.
+  kDrill = 350,      // An older holder must not meet it.
+  kRecovered = 880,  // By force, at any time.
 
   // The inbox.
   kTag = 20,
@@ -48,6 +49,7 @@ enum Kind : uint32_t {
   kReplaced = 213,     // By the VM's id, for the same reason.
   kCallerFence = 480,  // One for each VM that has called, by its name.
   kKeyTakers = 482,
+  kLatestReplies = 881,
 
   // The inbox's tables. An older holder must meet none of these.
   kTableLayout = 294,     // One for each table.
@@ -67,6 +69,7 @@ enum Kind : uint32_t {
   kCallClock = 283,
   kCallHold = 284,
   kCallKeyClock = 400,
+  kCallAges = 882,
   kCalled = 340,  // It has taken a call from another VM.
 
   // The console.

@@ -48,9 +48,9 @@ void Activity::recall_swap(uint64_t ticket, uint64_t id) {
   by_swap_[id] = {by_ticket_.at(ticket), kSwapsEach};
 }
 
-void Activity::open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program) {
+void Activity::open_epoch(CheckpointNumber checkpoint, Time now, const DeviceState& state) {
   epoch_ = {now, checkpoint};
-  if (!tally_) tally_.emplace(program);
+  if (!tally_) tally_.emplace(state.program, ReplyTally::in(state));
   // What a guest does later, for a timer perhaps, is no longer for a request that it has answered.
   if (const Sighting* seen = cause_ ? at(*cause_) : nullptr; seen == nullptr || seen->replied) cause_.reset();
 }
@@ -196,7 +196,7 @@ void Activity::count_cpu(Duration of_machine) {
 
 Usage Activity::usage() const {
   Usage usage = usage_;
-  if (tally_) usage.latest = tally_->latest();
+  usage.latest = latest_replies();
   return usage;
 }
 

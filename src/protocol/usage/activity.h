@@ -58,7 +58,7 @@ class Activity {
   void recall_swap(uint64_t ticket, uint64_t id);
 
   // These describe one epoch, in the guest's order. It will be in the checkpoint that `open_epoch` names.
-  void open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program = {});
+  void open_epoch(CheckpointNumber checkpoint, Time now, const DeviceState& state = {});
   void took(const GuestInput& input);
   // `id` is the guest's. `open_requests` counts those that the guest has taken and not answered. Unless it
   // handles its inputs `in_order`, it may be at work on one that is no longer open.
@@ -81,6 +81,7 @@ class Activity {
   void machine_started() { counted_cpu_ = {}; }
 
   std::vector<Sighting> find(const std::string& client, uint64_t number, std::string_view owner) const;
+  LatestReplies latest_replies() const { return tally_ ? tally_->latest() : LatestReplies{}; }
   Usage usage() const;
   const VmCounts& counts() const { return counts_; }
   static uint64_t owner_key(const std::string& client, std::string_view owner);

@@ -100,7 +100,9 @@ TEST_F(Activities, AServicesLatestErrorsAreCountedWithoutItsHealthChecks) {
     const auto [count, errors, by_keel, since_error] = activity.usage().latest;
     return std::array{count, errors, by_keel, since_error};
   };
-  activity.open_epoch(1, now, Program{.environment = {"KEEL_HTTP_PORT=80", "KEEL_HEALTH_PATH=/ok"}});
+  DeviceState state;
+  state.program = Program{.environment = {"KEEL_HTTP_PORT=80", "KEEL_HEALTH_PATH=/ok"}};
+  activity.open_epoch(1, now, state);
   activity.took(GuestRequest{.ticket = 1, .body = http_guest::health_check("/ok")});
   activity.replied({1, "HTTP/1.1 503 Not Yet\r\n\r\n"});
   activity.replied({2, "HTTP/1.1 502 Bad Gateway\r\nKeel-Error: no-response\r\n\r\n"});
@@ -111,7 +113,7 @@ TEST_F(Activities, AServicesLatestErrorsAreCountedWithoutItsHealthChecks) {
   EXPECT_EQ(latest(), (std::array{1000U, 1U, 0U, 999U}));
 
   activity.program_changed();
-  activity.open_epoch(2, now, Program{});
+  activity.open_epoch(2, now);
   activity.replied({6, "HTTP/1.1 500 is only text to a guest with no port"});
   EXPECT_EQ(latest(), (std::array{0U, 0U, 0U, 0U}));
 }

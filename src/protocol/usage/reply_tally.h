@@ -4,17 +4,21 @@
 #include <deque>
 #include <set>
 
-#include "protocol/ports/program.h"
+#include "protocol/state/journal.h"
 #include "protocol/wire/status.h"
 
 namespace keel {
 
-// For one run of one program.
+// For one run of one program. The state has its sums, or one error after a move would be most of all replies.
 class ReplyTally {
  public:
   static constexpr size_t kLatest = 1000;
 
-  explicit ReplyTally(const std::optional<Program>& program);
+  static LatestReplies in(const DeviceState& state);
+  static void save(Journal& journal, const LatestReplies& latest);
+
+  // It goes on from `earlier`.
+  explicit ReplyTally(const std::optional<Program>& program, const LatestReplies& earlier = {});
 
   void took(const GuestRequest& request);
   // Gives the error, if the reply is one.
@@ -22,6 +26,8 @@ class ReplyTally {
   const LatestReplies& latest() const { return latest_; }
 
  private:
+  void add(std::optional<ServiceError> error);
+
   bool http_ = false;
   // Health checks are not counted: their successes would hide the clients' errors.
   std::optional<std::string> health_check_;

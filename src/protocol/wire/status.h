@@ -69,7 +69,7 @@ struct ProgramStatus {
 // Who wrote an HTTP service's reply that has a status of 500 or more.
 enum class ServiceError : uint8_t { by_program, by_keel };
 
-// Of an HTTP service: the latest replies that its present program has given under this primary.
+// Of an HTTP service: the latest replies that its present program has given.
 struct LatestReplies {
   uint32_t count = 0;
   uint32_t errors = 0;       // Those with a status of 500 or more.
@@ -78,6 +78,7 @@ struct LatestReplies {
 
   // Most were errors, and nothing shows that it has recovered.
   bool failing() const { return 2 * errors > count && since_error < 10; }
+  bool operator==(const LatestReplies&) const = default;
 };
 
 std::string to_string(const LatestReplies& latest);
@@ -165,7 +166,10 @@ struct VmStatus {
   // It is halted only until its next start (Goal::fault), and nothing is known of its program or its output.
   bool has_fault = false;
   bool restart_waits = false;  // For a program to end that it must not kill. A later restart may take over.
-  std::optional<Duration> oldest_call;  // How long this holder has had a payment open, if it has any.
+  std::optional<Duration> oldest_call;  // How long a payment has been open, if any is.
+  // A holder of 0.7.0 says neither of these.
+  std::optional<bool> is_replaced;   // By a copy, so it takes no new work.
+  std::optional<bool> output_waits;  // Its guest runs, and payments or requests are held up.
 };
 
 // How much a replica's log is worth in a takeover.

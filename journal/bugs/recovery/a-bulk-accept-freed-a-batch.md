@@ -1,0 +1,13 @@
+# A bulk accept freed a batch in mid-run
+
+Found by a tester (a model).
+
+**How it showed.** After the runbook's restore, `accept 'name=*' --listed --calls` exited with 0, and a job paid 5 of its 19 paid salaries again. No client had repeated anything.
+
+**Cause.** The command left out only VMs with taken requests, as if nothing else could make a guest pay.
+
+**Fix.** The review gives `own_work`, the reason why the guest may pay with no request. A selector never accepts such a VM, not even with `--with-taken`, which the runbook's last step gives. [The decision](../../decisions/operations/what-a-bulk-accept-may-free.md) has the rule.
+
+**Cost, and what is left.** Such VMs are accepted one by one. An undeclared service whose background work had never paid while it was idle still passes.
+
+**Test.** `test_a_bulk_accept_leaves_out_a_job_that_has_not_finished` and the table in `own_work_test.cc`.

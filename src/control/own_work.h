@@ -1,0 +1,12 @@
+// Whether a held guest would pay with no new request. Keeping clients from repeating theirs is then not
+// enough to keep it from paying again what its original has paid.
+#pragma once
+
+#include "protocol/state/state.h"
+
+namespace keel {
+
+// Why it may, such as "it is a worker". Empty if it only answers requests, or will not run.
+std::string own_work_in(const DeviceState& state);
+
+}  // namespace keel
