@@ -19,4 +19,10 @@ class Checksum {
   bool odd_ = false;  // The next byte is the second of its word.
 };
 
+inline uint16_t checksum_of(std::string_view bytes) {
+  Checksum sum;
+  sum.add(bytes);
+  return sum.finish();
+}
+
 }  // namespace keel::tcp

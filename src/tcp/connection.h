@@ -50,6 +50,10 @@ struct KeepAlive {
 struct Options {
   bool no_delay = false;  // TCP_NODELAY: it turns Nagle's rule off.
   std::optional<KeepAlive> keep_alive;
+  bool urgent_inline = false;            // SO_OOBINLINE. Otherwise an urgent byte is left out of the stream.
+  std::optional<Duration> user_timeout;  // TCP_USER_TIMEOUT. It replaces the limits on tries, once open.
+  // It times out when the peer has answered so many probes in a row with a shut window. They back off.
+  std::optional<int> window_probes;
   bool operator==(const Options&) const = default;
 };
 
@@ -64,6 +68,8 @@ struct Status {
   uint64_t received = 0;
   uint32_t next_sequence = 0;  // For a reset that someone else sends in this end's name.
   Duration round_trip{};
+  size_t mss = 0;
+  size_t congestion_window = 0;
 };
 
 // The stack calls these from within its own functions. They may use any Connection, but not the Stack.
@@ -90,20 +96,23 @@ class Connection {
   virtual bool can_write() const = 0;  // It has neither been shut down nor failed.
   // So many of the bytes given to `User::take` are used up, which opens the window.
   virtual void note_read(size_t count) = 0;
+  virtual void note_end_read() = 0;  // Once `peer_finished`, with nothing unread. See Settings.
   // Ends this direction after the bytes written so far. The other goes on.
   virtual void shut_down() = 0;
   virtual void set_options(const Options& options) = 0;
 
   // After either of these, the user is never called again and must forget the connection.
-  // `close` goes on delivering what was written, but is an abort if any byte is unread or arrives later.
+  // Both go on delivering what was written. `close` is an abort if any byte is unread or arrives later.
   // To linger, call `shut_down`, wait for `all_acknowledged`, and then call this.
   virtual void close() = 0;
-  virtual void abort() = 0;  // Drops what is unacknowledged, and resets the peer.
+  // Takes no more, and resets the peer once that has all, or has kept its window shut for some seconds.
+  virtual void abort() = 0;
 
   virtual State state() const = 0;
   virtual bool opened() const = 0;            // The handshake has succeeded, whatever came after.
   virtual bool peer_finished() const = 0;     // Its FIN has come, and `User::take` has had every byte.
   virtual bool all_acknowledged() const = 0;  // Every byte written, and the FIN after `shut_down`.
+  virtual bool is_probed() const = 0;         // The peer has sent a keep-alive.
   virtual std::optional<Failure> failure() const = 0;
   virtual Status status() const = 0;
 

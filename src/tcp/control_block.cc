@@ -15,6 +15,10 @@ constexpr int kSynAckTries = 5;
 constexpr int kLingerPeriods = 4;
 constexpr Duration kTimeWaitPeriod = 60s;
 constexpr Duration kFinWaitPeriod = 15s;
+// About 3 s. The peer may be waiting to write, and only the reset can tell it that nobody reads.
+constexpr int kWindowProbesOfAbort = 3;
+// A path may drop large packets and send no ICMP. So after so many timeouts in a row, it is tried with less.
+constexpr std::array<std::pair<int, size_t>, 2> kBlackHoleSteps{{{4, 1280}, {6, kLeastMtu}}};
 constexpr Duration kPathMtuLife = 10min;  // RFC 1191, 6.3.
 
 }  // namespace
@@ -28,7 +32,9 @@ ControlBlock::ControlBlock(Commons& commons, BlockList<Stirred>& stirred, const 
       path_mtu_(commons.settings.mtu_to(origin.ends.remote.address)),
       stamps_(origin.stamp_offset),
       receiver_(commons),
-      sender_(commons, first_position(origin.initial_sequence) + 1) {}
+      sender_(
+          commons, first_position(origin.initial_sequence) + 1,
+          commons.settings.is_unrouted(origin.ends.remote.address) ? kFirstUnroutedBuffer : kFirstBuffer) {}
 
 void ControlBlock::give_to(User& user) {
   user_ = &user;
@@ -62,7 +68,14 @@ size_t ControlBlock::write(std::string_view bytes) {
 
 void ControlBlock::note_read(size_t count) {
   receiver_.note_read(count);
-  if (state_ != State::closed && receiver_.window_has_reopened()) stir();
+  if (state_ != State::closed && (receiver_.owes_confirmation() || receiver_.window_has_reopened())) stir();
+}
+
+void ControlBlock::note_end_read() {
+  receiver_.note_end_read();
+  if (state_ == State::closed) return;
+  follow_fins();
+  stir();
 }
 
 void ControlBlock::shut_down() {
@@ -93,19 +106,27 @@ void ControlBlock::abort() {
   stir();
 }
 
-// True if the connection is closed, for this or any other reason.
+// True if the connection is closed, for this or any other reason. Linux has sent a write by the time of the
+// next call. Here it may wait for a flush and a commit, and be lost in a failover, so the reset waits for its
+// ACK.
 bool ControlBlock::carry_out_abort() {
   if (hold_ == Hold::aborted) {
-    receiver_.note_read(receiver_.unread());
-    if (state_ != State::time_wait) fail_with_reset(Failure::aborted);
+    receiver_.discard_unread();
+    const bool owes_more = opened_ && (!sender_.all_acknowledged() || receiver_.owes_confirmation());
+    if (!owes_more && state_ != State::time_wait) fail_with_reset(Failure::aborted);
   }
   return state_ == State::closed;
+}
+
+bool ControlBlock::has_probed_enough() const {
+  const std::optional<int> most = hold_ == Hold::aborted ? kWindowProbesOfAbort : options_.window_probes;
+  return most && sender_.answered_window_probes() >= *most;
 }
 
 void ControlBlock::finish(std::optional<Failure> failure) {
   KEEL_ASSERT(state_ != State::closed);
   if (state_ != State::time_wait) failure_ = failure;
-  abandoned_bytes_ = sender_.queued();
+  if (sender_.queued() > 0 || sender_.owes_end()) loss_ = sender_.queued();
   sender_.abandon();
   receiver_.discard_ahead();
   enter(State::closed);
@@ -131,6 +152,11 @@ void ControlBlock::resume(Time now) {
     sender_.resume();
     receiver_.acknowledge_by(now);
   }
+  excuse_silence(now);
+}
+
+void ControlBlock::excuse_silence(Time now) {
+  patience_.reset();
   if (state_ != State::time_wait) end_quiet(now);
 }
 
@@ -144,7 +170,9 @@ Status ControlBlock::status() const {
           .acknowledged = sender_.acknowledged_bytes(),
           .received = receiver_.received(),
           .next_sequence = on_wire(sender_.next()),
-          .round_trip = sender_.round_trip()};
+          .round_trip = sender_.round_trip(),
+          .mss = opened_ ? mss() : 0,
+          .congestion_window = sender_.congestion_window()};
 }
 
 // Timestamps keep the old connection's segments out of the new one, once they have had time to advance.
@@ -178,26 +206,44 @@ Time ControlBlock::quiet_deadline() const {
 
 Time ControlBlock::deadline() const {
   if (state_ == State::closed) return kNoDeadline;
-  return std::min({quiet_deadline(), sender_.deadline(), receiver_.deadline()});
+  return std::min({quiet_deadline(), sender_.deadline(), receiver_.deadline(), patience_.deadline()});
+}
+
+bool ControlBlock::is_out_of_patience(Time now) {
+  const bool is_probing = quiet_periods_ > 0 && !is_lingering();
+  if (options_.user_timeout && (!opened_ || !sender_.all_acknowledged() || is_probing))
+    return patience_.runs_out(*options_.user_timeout, opened_ ? sender_.unacknowledged() : 0, now);
+  patience_.reset();
+  return false;
 }
 
 void ControlBlock::run_timers(Time now) {
   if (carry_out_abort()) return;
+  if (is_out_of_patience(now)) return fail_with_reset(Failure::timed_out);
   if (now >= sender_.deadline()) {
-    const Sender::Outcome outcome = sender_.run_timers(now);
-    if (outcome == Sender::Outcome::gives_up) return fail_with_reset(Failure::timed_out);
-    probe_to_send_ |= outcome == Sender::Outcome::probes_window;
+    const Sender::Outcome outcome = sender_.run_timers(now, !options_.user_timeout);
+    const bool probes = outcome == Sender::Outcome::probes_window;
+    if (outcome == Sender::Outcome::gives_up || (probes && has_probed_enough()))
+      return fail_with_reset(Failure::timed_out);
+    probe_to_send_ |= probes;
+    for (const auto& [timeouts, mtu] : kBlackHoleSteps) {
+      if (sender_.timeouts() == timeouts &&
+          sender_.next() - sender_.unacknowledged() + kPlainHeaders + Stamps::kOptionBytes > mtu &&
+          !commons_.settings.is_unrouted(ends_.remote.address))
+        shrink_path(mtu, now);
+    }
   }
   if (now < quiet_deadline()) return;
   quiet_since_ = now;
   ++quiet_periods_;
   if (is_opening()) {
+    // A peer that has had the answer to its SYN counts itself as connected, and so needs a reset.
     if (quiet_periods_ > (incoming_ ? kSynAckTries : commons_.settings.connect_tries))
-      return finish(Failure::timed_out);
+      return fail_with_reset(Failure::timed_out);
     syn_repeated_ |= !std::exchange(syn_to_send_, true);
   } else if (is_lingering()) {
     if (quiet_periods_ >= kLingerPeriods) finish(std::nullopt);
-  } else if (quiet_periods_ > options_.keep_alive->tries) {
+  } else if (options_.user_timeout ? is_out_of_patience(now) : quiet_periods_ > options_.keep_alive->tries) {
     fail_with_reset(Failure::timed_out);
   } else {
     probe_to_send_ = true;
@@ -229,7 +275,7 @@ std::optional<Packet> ControlBlock::next_packet(Time now) {
     return Packet(Segment{.source = ends_.local,
                           .destination = ends_.remote,
                           .sequence = *std::exchange(reset_to_send_, std::nullopt),
-                          .acknowledgment = on_wire(receiver_.next()),
+                          .acknowledgment = on_wire(receiver_.confirmed()),
                           .flags = kRst | kAck});
   }
   if (is_opening() && std::exchange(syn_to_send_, false)) return syn_packet(now);
@@ -241,7 +287,8 @@ std::optional<Packet> ControlBlock::next_packet(Time now) {
 
   Segment segment = blank_segment(now);
   Sender::Slice slice;
-  if (opened_ && !receiver_.owes_report() && sender_.next_slice(slice, options_.no_delay, now)) {
+  const bool no_delay = options_.no_delay || hold_ == Hold::aborted;
+  if (opened_ && !receiver_.owes_report() && sender_.next_slice(slice, no_delay, now)) {
     segment.sequence = on_wire(slice.begin);
     segment.flags = slice.flags;
   } else if (now >= receiver_.deadline() || (opened_ && receiver_.window_has_reopened())) {

@@ -4,6 +4,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "tcp/patience.h"
 #include "tcp/receiver.h"
 #include "tcp/sender.h"
 #include "tcp/stamps.h"
@@ -36,6 +37,7 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   size_t room() const override { return sender_.room(); }
   bool can_write() const override { return !sender_.ended(); }
   void note_read(size_t count) override;
+  void note_end_read() override;
   void shut_down() override;
   void set_options(const Options& options) override;
   void close() override;
@@ -44,6 +46,7 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   bool opened() const override { return opened_; }
   bool peer_finished() const override { return receiver_.finished(); }
   bool all_acknowledged() const override { return sender_.all_acknowledged(); }
+  bool is_probed() const override { return is_probed_; }
   std::optional<Failure> failure() const override { return failure_; }
   Status status() const override;
 
@@ -57,12 +60,14 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
 
   void stir();
   void resume(Time now);
+  void excuse_silence(Time now);
   void fail_with_reset(Failure failure);
   void evict();
 
   const Ends& ends() const { return ends_; }
   bool is_incoming_handshake() const { return incoming_ && state_ == State::syn_received; }
-  size_t abandoned_bytes() const { return abandoned_bytes_; }
+  bool is_unanswered() const { return quiet_periods_ >= 2; }  // Of a handshake: neither was its repeat.
+  std::optional<size_t> loss() const { return loss_; }        // See Listener::lost.
   bool has_user() const { return user_ != nullptr; }
   bool is_silent() const { return state_ == State::closed && !reset_to_send_; }  // For good.
   // Whether a new connection may have its ends, which needs TIME_WAIT. `successors_sequence` is then its
@@ -77,8 +82,8 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   Timetable::Slot slot = 0;
 
  private:
-  // What the user has done with it. An abort waits for the stack's next turn, since it may come from a
-  // callback.
+  // What the user has done with it. An abort waits at least for the stack's next turn, since it may come from
+  // a callback.
   enum class Hold : uint8_t { awaited, held, closed, aborted };
 
   bool is_opening() const { return state_ == State::syn_sent || state_ == State::syn_received; }
@@ -87,6 +92,9 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   void enter(State state);
   void finish(std::optional<Failure> failure);
   bool carry_out_abort();
+  bool has_probed_enough() const;
+  void shrink_path(size_t mtu, Time now);
+  bool is_out_of_patience(Time now);
   Time quiet_deadline() const;
   void end_quiet(Time now);
   Segment blank_segment(Time now) const;
@@ -100,7 +108,7 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   void take_syn(const Segment& syn, Time now);
   void take_reset(const Segment& segment, Time now);
   bool is_acceptable(const Segment& segment, Position sequence) const;
-  bool shows_lost_past(const Segment& segment, Position acknowledged, Time now) const;
+  bool shows_lost_past(const Segment& segment, Position sequence, Position acknowledged, Time now) const;
   bool find_user(Listener& listener);
   void establish(const Segment& segment, Time now);
   size_t window_of(const Segment& segment) const;
@@ -129,15 +137,17 @@ class ControlBlock final : public Connection, public Hook<Stirred>, public Hook<
   State state_ = State::syn_sent;
   Hold hold_ = Hold::awaited;
   std::optional<Failure> failure_;
-  size_t abandoned_bytes_ = 0;
+  std::optional<size_t> loss_;
   bool incoming_ = false;
   bool opened_ = false;
   bool has_news_ = false;  // For the user.
   bool syn_to_send_ = true;
   bool syn_repeated_ = false;
   bool probe_to_send_ = false;
+  bool is_probed_ = false;
   std::optional<uint32_t> reset_to_send_;  // Its sequence number.
 
+  Patience patience_;
   Stamps stamps_;
   Receiver receiver_;
   Sender sender_;

@@ -80,8 +80,11 @@ ControlBlock::Verdict ControlBlock::take_syn_again(const Segment& segment, Liste
 // RFC 5961, section 3.
 void ControlBlock::take_reset(const Segment& segment, Time now) {
   const Position sequence = widen(segment.sequence, receiver_.next());
-  if (sequence == receiver_.next()) {
+  if (sequence >= receiver_.confirmed() && sequence <= receiver_.next()) {
     finish(opened_ ? Failure::reset : Failure::refused);
+    // A peer that has closed or aborted its socket waits for no FIN. A reset with no ACK says only that
+    // someone, perhaps a firewall, does not know the connection.
+    if (loss_ == 0U && (receiver_.finished() || segment.has(kAck))) loss_.reset();
   } else if (sequence > receiver_.next() && sequence <= receiver_.limit()) {
     challenge(now);
   }
@@ -97,7 +100,7 @@ void ControlBlock::challenge(Time now) {
 // A segment that only touches the window has no new byte, but its ACK counts (RFC 9293, A.2).
 bool ControlBlock::is_acceptable(const Segment& segment, Position sequence) const {
   const Position end = sequence + segment.payload.size() + (segment.has(kFin) ? 1 : 0);
-  return end >= receiver_.next() && sequence <= std::max(receiver_.limit(), receiver_.next());
+  return end >= receiver_.confirmed() && sequence <= std::max(receiver_.limit(), receiver_.next());
 }
 
 // After a window has shrunk, its peer may know of no number that is acceptable. If that happens both ways,
@@ -112,6 +115,8 @@ void ControlBlock::take_unacceptable(const Segment& segment, Position sequence, 
     take_ack(segment, sequence, acknowledged, now);
     follow_fins();
   }
+  if (segment.length() == 0 && sequence + 1 == receiver_.next() && receiver_.unread() == 0)
+    has_news_ |= !std::exchange(is_probed_, true);
   if (segment.length() == 0 || !opened_) return challenge(now);
   receiver_.refuse(sequence, segment.length());
 }
@@ -120,7 +125,7 @@ void ControlBlock::take_ack(const Segment& segment, Position sequence, Position 
   has_news_ |= acknowledged > sender_.unacknowledged();
   // SND.WL1 stays behind any hole. The peer may never send so high a number again, until it learns of a
   // window.
-  sender_.take({.sequence = std::min(sequence, receiver_.next()),
+  sender_.take({.sequence = std::min(sequence, receiver_.confirmed()),
                 .acknowledged = acknowledged,
                 .window = window_of(segment),
                 .sacks = segment.sacks,
@@ -129,12 +134,15 @@ void ControlBlock::take_ack(const Segment& segment, Position sequence, Position 
                now);
 }
 
-// A blind attacker's guess must not end the connection, so one of two things has to vouch for the segment. If
-// neither does, this end can never send enough to catch up, and so cannot splice a new past onto the old.
-bool ControlBlock::shows_lost_past(const Segment& segment, Position acknowledged, Time now) const {
+// A blind attacker's guess must not end the connection, so two of three things have to vouch for the segment.
+// Otherwise it gets a challenge.
+bool ControlBlock::shows_lost_past(const Segment& segment, Position sequence, Position acknowledged,
+                                   Time now) const {
   const std::optional<Time> echoed = stamps_.echoed(segment, now);
-  return acknowledged <= sender_.next() + commons_.settings.send_buffer + 1 ||
-         (echoed && *echoed > began_ && *echoed < now + 1h);
+  const bool is_next = sequence == receiver_.next();
+  const bool is_near = acknowledged <= sender_.next() + commons_.settings.send_buffer + 1;
+  const bool echoes = echoed && *echoed > began_ && *echoed < now + 1h;
+  return is_next ? is_near || echoes : is_near && echoes;
 }
 
 size_t ControlBlock::window_of(const Segment& segment) const {
@@ -175,7 +183,6 @@ void ControlBlock::establish(const Segment& segment, Time now) {
 
 ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Position sequence,
                                                   Listener* listener, Time now) {
-  if (stamps_.in_use() && !segment.timestamps) return Verdict::done;  // RFC 7323, 3.2.
   if (stamps_.is_stale(segment, now) || !is_acceptable(segment, sequence)) {
     take_unacceptable(segment, sequence, now);
     return Verdict::done;
@@ -188,7 +195,7 @@ ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Positi
     if (hold_ == Hold::awaited && !find_user(*listener)) return Verdict::done;
     establish(segment, now);
   }
-  if (acknowledged > sender_.next() && shows_lost_past(segment, acknowledged, now)) {
+  if (acknowledged > sender_.next() && shows_lost_past(segment, sequence, acknowledged, now)) {
     reset_to_send_ = segment.acknowledgment;  // The only number that the peer accepts.
     finish(Failure::went_back);
     return Verdict::done;
@@ -202,13 +209,13 @@ ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Positi
   if (state_ != State::time_wait || segment.has(kFin)) end_quiet(now);
   take_ack(segment, sequence, acknowledged, now);
 
+  if (segment.urgent != 0 && !options_.urgent_inline) receiver_.leave_out(sequence + segment.urgent - 1);
   const bool has_new_bytes = !segment.payload.empty() && sequence + segment.payload.size() > receiver_.next();
-  if (has_new_bytes && hold_ == Hold::closed && !receiver_.finished()) {
-    fail_with_reset(Failure::aborted);  // Nobody will read them (RFC 9293, 3.6.1).
-    return Verdict::done;
-  }
-  if (!segment.payload.empty() || segment.has(kFin))
+  if (has_new_bytes && user_ == nullptr && !receiver_.finished()) {
+    hold_ = Hold::aborted;  // Nobody will read them (RFC 9293, 3.6.1).
+  } else if (!segment.payload.empty() || segment.has(kFin)) {
     receiver_.take(sequence, segment.payload, segment.has(kFin), user_, now);
+  }
   follow_fins();
   return Verdict::done;
 }
@@ -219,7 +226,7 @@ void ControlBlock::follow_fins() {
     if (state_ == State::closing) enter(State::time_wait);
     if (state_ == State::last_ack) finish(std::nullopt);
   }
-  if (receiver_.finished()) {
+  if (receiver_.has_confirmed_end()) {
     if (state_ == State::established) enter(State::close_wait);
     if (state_ == State::fin_wait_1) enter(State::closing);
     if (state_ == State::fin_wait_2) enter(State::time_wait);
@@ -243,7 +250,10 @@ void ControlBlock::take(const Unreachable& error, Time now) {
     return finish(error.code == Unreachable::kPort ? Failure::refused : Failure::unreachable);
   }
   if (sequence < sender_.unacknowledged() || sequence >= sender_.next()) return;
-  const size_t mtu = error.mtu == 0 ? plateau_below(path_mtu_) : std::max<size_t>(error.mtu, kLeastMtu);
+  shrink_path(error.mtu == 0 ? plateau_below(path_mtu_) : std::max<size_t>(error.mtu, kLeastMtu), now);
+}
+
+void ControlBlock::shrink_path(size_t mtu, Time now) {
   if (mtu >= path_mtu_) return;
   path_mtu_ = mtu;
   path_shrank_at_ = now;

@@ -144,8 +144,77 @@ TEST_F(Ending, TheListenerHearsOfEveryWrittenByteThatIsLost) {
   in({.size = 7});
   write(3);
   user()->close();
-  out();
+  run_out();
   EXPECT_EQ(users.losses, (std::vector<size_t>{5, 5, 3}));
+}
+
+TEST_F(Ending, AndOfAFinAfterBytesThatThePeerMayStillWaitFor) {
+  struct Row {
+    const char* name;
+    size_t written;
+    std::vector<In> answers;
+    bool is_lost;
+  };
+  for (const Row& row : std::initializer_list<Row>{
+           {"silence", 5, {}, true},
+           {"an empty stream", 0, {}, false},
+           {"a firewall's reset", 5, {{.flags = kRst}}, true},
+           {"the peer's abort", 5, {{.flags = kRst | kAck, .ack = 6}}, false},
+           {"a peer that had closed",
+            5,
+            {{.flags = kFin | kAck, .ack = 6}, {.flags = kRst, .seq = 2}},
+            false},
+           {"a peer that had only ended its side", 5, {{.flags = kFin | kAck, .ack = 6}}, true}}) {
+    write(row.written);
+    in({.ack = static_cast<int64_t>(1 + row.written)});
+    user()->close();
+    out();
+    EXPECT_EQ(stack().totals().fins_after_bytes, row.written > 0 ? 1 : 0);
+    for (const In& answer : row.answers) in(answer);
+    out();
+    run_out();
+    EXPECT_EQ(std::exchange(users.losses, {}), std::vector<size_t>(row.is_lost ? 1 : 0)) << row.name;
+    EXPECT_EQ(stack().totals().fins_after_bytes, 0);
+    ++ends.local.port;
+    establish();
+  }
+}
+
+TEST_F(Ending, AnAbortResetsOnlyOnceThePeerHasWhatWasWrittenEvenAfterAFailover) {
+  write(2);
+  user()->write("more");  // Nagle's rule would hold it back.
+  user()->abort();
+  EXPECT_EQ(out(), segments(3, 7));
+  stack().resume(now);
+  EXPECT_EQ(out(), segments(1, 7));
+  in({.size = 5, .ack = 7});
+  EXPECT_EQ(out(), Lines{"R 7 ack 1"});
+  EXPECT_TRUE(users.losses.empty());
+}
+
+TEST_F(Ending, SoDoesACloseAfterWhichBytesCome) {
+  write(5);
+  user()->close();
+  out();
+  in({.size = 9});
+  EXPECT_EQ(out(), Lines{});
+  in({.seq = 10, .ack = 7});
+  EXPECT_EQ(out(), Lines{"R 7 ack 1"});
+  EXPECT_TRUE(users.losses.empty());
+}
+
+TEST_F(Ending, AnAbortWaitsOnlySecondsForAPeerThatReadsNothing) {
+  in({.window = 0});
+  write(5);
+  user()->abort();
+  const Time start = now;
+  for (Lines sent = out(); sent != Lines{"R 1 ack 1"}; sent = out()) {
+    ASSERT_LT(now - start, 5s);
+    in({.window = 0});
+    out();
+    wait();
+  }
+  EXPECT_EQ(users.losses, std::vector<size_t>{5});
 }
 
 TEST_F(Ending, BytesThatComeAfterACloseGetAResetAndNoAck) {
@@ -234,10 +303,12 @@ TEST_F(Ending, AnAckOfBytesNeverSentAbortsWithAResetThatThePeerAccepts) {
   EXPECT_EQ(out(), Lines{"R 2 ack 1"});
 }
 
-TEST_F(Ending, SuchAnAckNeedsAValidSegmentAndEitherANearNumberOrOurTimestamp) {
+TEST_F(Ending, SuchAnAckNeedsAValidSegmentAndTwoOfTheNextNumberANearAckAndOurTimestamp) {
   in({.seq = 10'000'000, .ack = 2});
   in({.ack = 2, .stamp = peers_stamp() - 1});
   in({.ack = 100'000'000, .echo = latest_stamp - 1000});
+  in({.seq = 2, .ack = 2, .echo = latest_stamp - 1000});
+  in({.seq = 2, .ack = 100'000'000});
   EXPECT_EQ(user()->failure(), std::nullopt);
   in({.ack = 100'000'000});
   EXPECT_EQ(user()->failure(), Failure::went_back);
@@ -254,6 +325,31 @@ TEST_F(Ending, TimeoutsAreCountedInTriesHoweverLongEachTakes) {
   for (int tries = 0; tries < 15; ++tries) EXPECT_EQ(after(24h), segments(1, 6));
   EXPECT_EQ(after(24h), Lines{"R 6 ack 1"});
   EXPECT_EQ(user()->failure(), Failure::timed_out);
+}
+
+TEST_F(Ending, AUsersTimeoutCountsNeitherPausesNorDelaysOfThisEnd) {
+  user()->set_options({.user_timeout = 3s});
+  EXPECT_EQ(after(1h), Lines{});
+  write(5);
+  const auto pass = [this](int seconds) {
+    for (int count = 0; count < seconds; ++count) after(1s);
+    return user()->failure();
+  };
+  after(24h);
+  EXPECT_FALSE(pass(6));
+  stack().excuse_silence(now);
+  out();
+  EXPECT_FALSE(pass(7));
+  in({.ack = 2});
+  out();
+  EXPECT_FALSE(pass(7));
+  EXPECT_EQ(pass(1), Failure::timed_out);
+}
+
+TEST_F(Ending, APathThatSilentlyDropsLargePacketsIsTriedWithSmallerOnes) {
+  write(kMss);
+  for (int tries = 0; tries < 9 && latest.payload.size() + 52 > 576; ++tries) wait(), out();
+  EXPECT_LE(latest.payload.size() + 52, 576);
 }
 
 TEST_F(Ending, KeepAlivesAreOffUnlessAskedForAndCountedInTries) {

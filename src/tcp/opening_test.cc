@@ -144,16 +144,43 @@ TEST_F(Opening, IcmpEndsAHandshakeOnlyIfItQuotesTheSyn) {
   EXPECT_EQ(user()->failure(), Failure::unreachable);
 }
 
-TEST_F(Opening, AFloodEvictsTheOldestHandshakeAndTakesBoundedMemory) {
+TEST_F(Opening, ABurstEvictsNoHandshakeSinceItsPeerMayBeConnectedAlready) {
+  settings.most_handshakes = 1;
+  half_open();
+  const uint32_t answered = first;
+  after(24h);  // A pause.
+  ++ends.remote.port;
+  in({.flags = kSyn, .seq = 0});
+  EXPECT_EQ(out(), Lines{});
+  --ends.remote.port;
+  first = answered;
+  in({});
+  EXPECT_EQ(users.all.size(), 1);
+}
+
+TEST_F(Opening, AHandshakeThatIsGivenUpIsReset) {
+  half_open();
+  Lines last;
+  while (stack().deadline() != Time::max()) wait(), last = out();
+  EXPECT_EQ(last, Lines{"R 1 ack 1"});
+}
+
+TEST_F(Opening, AFloodEvictsTheOldestHandshakeOnceThatIsUnansweredAndTakesBoundedMemory) {
   settings.most_handshakes = 8;
-  size_t when_full = 0;
-  for (int count = 0; count < 1000; ++count) {
-    ++ends.remote.port;
-    in({.flags = kSyn, .seq = 0});
-    if (count == 7) when_full = memory.in_use;
-  }
+  const auto flood = [this](int count) {
+    while (count-- > 0) {
+      ++ends.remote.port;
+      in({.flags = kSyn, .seq = 0});
+    }
+  };
+  flood(8);
+  const size_t when_full = memory.in_use;
+  flood(992);
+  out();
+  for (const Duration gap : {1s, 2s}) after(gap);
+  flood(1000);
   EXPECT_EQ(memory.in_use, when_full);
-  EXPECT_EQ(stack().totals().evicted_handshakes, 992);
+  EXPECT_EQ(stack().totals().evicted_handshakes, 1000);
   EXPECT_EQ(users.departed.front().remote.port, 6001);
   EXPECT_EQ(out().size(), 8);
   in({});

@@ -9,6 +9,7 @@ namespace keel::tcp {
 namespace {
 
 constexpr size_t kIpHeader = 20;
+constexpr uint8_t kUrg = 32;
 constexpr size_t kTcpHeader = 20;
 constexpr size_t kIcmpHeader = 8;
 constexpr size_t kQuotedBytes = 8;  // All that ICMP must quote of a segment: its ports and sequence number.
@@ -46,12 +47,6 @@ char* put(char* out, uint32_t word) {
 }
 uint32_t word_of(uint16_t first, uint16_t second) { return uint32_t{first} << 16 | second; }
 uint16_t half_of(uint8_t first, uint8_t second) { return first << 8 | second; }
-
-uint16_t checksum_of(std::string_view bytes) {
-  Checksum sum;
-  sum.add(bytes);
-  return sum.finish();
-}
 
 // Of the pseudo-header, and of as much of the segment as follows IP's header in `packet`.
 Checksum begin_tcp_checksum(std::string_view packet, size_t total_size) {
@@ -128,7 +123,8 @@ Parsed parse_segment(std::string_view packet, Verify verify) {
                   .acknowledgment = u32(tcp, 8),
                   .flags = static_cast<uint8_t>(u8(tcp, 13) & (kFin | kSyn | kRst | kPsh | kAck)),
                   .window = u16(tcp, 14),
-                  .payload = tcp.substr(header_size)};
+                  .payload = tcp.substr(header_size),
+                  .urgent = (u8(tcp, 13) & kUrg) != 0 ? u16(tcp, 18) : uint16_t{0}};
   if (!read_options(tcp.substr(kTcpHeader, header_size - kTcpHeader), segment)) return Unusable::malformed;
   return segment;
 }
@@ -184,11 +180,12 @@ Packet::Packet(const Segment& segment, const Pieces& payload)
       put_ip_header(headers_.data(), kTcp, segment.source.address, segment.destination.address, size_);
   out = put(out, word_of(segment.source.port, segment.destination.port));
   out = put(put(out, segment.sequence), segment.acknowledgment);
-  out = put(out, word_of(half_of((headers_size_ - kIpHeader) / 4 << 4, segment.flags), segment.window));
-  put_options(put(out, 0), segment);
+  const uint8_t flags = segment.flags | (segment.urgent != 0 ? kUrg : 0);
+  out = put(out, word_of(half_of((headers_size_ - kIpHeader) / 4 << 4, flags), segment.window));
+  put_options(put(out, segment.urgent), segment);
   Checksum sum = begin_tcp_checksum(headers(), size_);
   for (const std::string_view piece : payload_) sum.add(piece);
-  put(out, word_of(sum.finish(), 0));
+  put(out, word_of(sum.finish(), segment.urgent));
 }
 
 void Packet::copy_to(char* out) const {

@@ -44,7 +44,7 @@ struct Segment {
   Endpoint destination;
   uint32_t sequence = 0;
   uint32_t acknowledgment = 0;
-  uint8_t flags = 0;  // Only those of `Flag`. Urgent bytes are ordinary ones, and ECN is never agreed.
+  uint8_t flags = 0;  // Only those of `Flag`. ECN is never agreed.
   uint16_t window = 0;
   std::optional<uint16_t> mss;
   std::optional<uint8_t> window_scale;
@@ -52,6 +52,7 @@ struct Segment {
   std::optional<Timestamps> timestamps;
   SackBlocks sacks;
   std::string_view payload;
+  uint16_t urgent = 0;  // If not 0, the urgent byte is that before this offset (RFC 6093).
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
   bool opens() const { return (flags & (kSyn | kAck | kRst | kFin)) == kSyn; }  // It asks for a connection.

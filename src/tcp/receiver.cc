@@ -20,7 +20,7 @@ uint8_t Receiver::scale_for(const Settings& settings) {
 }
 
 void Receiver::open(Position first, uint8_t scale, bool sack, size_t mss) {
-  next_ = acknowledged_ = first;
+  next_ = acknowledged_ = read_to_ = first;
   edge_ = limit_ = first + first_window();
   scale_ = scale;
   sack_ = sack;
@@ -37,7 +37,8 @@ size_t Receiver::capacity() const {
 
 // Windows promise more in all than the budget has, as most are never filled. They shrink as it runs out.
 size_t Receiver::space() const {
-  const size_t share = std::max(commons_.spare() / 2, Commons::kFloor - std::min(Commons::kFloor, unread_));
+  const size_t share = std::max(commons_.spare(unread_, commons_.totals.unread) / 2,
+                                Commons::kFloor - std::min(Commons::kFloor, unread_));
   return std::min({capacity() - std::min(capacity(), unread_), share, kLargestWindow << scale_});
 }
 
@@ -50,11 +51,28 @@ size_t Receiver::window_to_offer() const {
 
 // An update is worth a packet of its own only if the peer may be short of window.
 bool Receiver::window_has_reopened() const {
-  if (fin_ || (received_ < first_window() / 2 && open_window() > 0)) return false;
+  if (fin_ || is_stalled_ || (received_ < first_window() / 2 && open_window() > 0)) return false;
   return window_to_offer() >= open_window() + std::max(open_window(), size_t{1} << scale_);
 }
 
 void Receiver::note_read(size_t count) {
+  release(count);
+  if (withholds() && count > 0) confirm(count);
+}
+
+void Receiver::note_end_read() {
+  KEEL_ASSERT(finished() && unread_ == 0);
+  if (confirmed() < next_) confirm(1);
+}
+
+void Receiver::confirm(size_t count) {
+  read_to_ += count;
+  is_stalled_ = is_stalled_ && read_to_ < next_;
+  owes_confirmation_ = true;
+  acknowledge_by(kLongAgo);
+}
+
+void Receiver::release(size_t count) {
   KEEL_ASSERT(count <= unread_);
   unread_ -= count;
   commons_.totals.unread -= count;
@@ -76,10 +94,19 @@ bool Receiver::deliver(std::string_view bytes, User& user) {
   if (taken) {
     next_ += bytes.size();
   } else {
-    note_read(bytes.size());
+    release(bytes.size());
     received_ -= bytes.size();
   }
   return taken;
+}
+
+// The urgent byte is acknowledged, but counts neither as received nor as unread.
+bool Receiver::deliver_ordinary(std::string_view bytes, User* const& user) {
+  if (urgent_ < next_ || urgent_ - next_ >= bytes.size()) return deliver(bytes, *user);
+  const size_t before = urgent_ - next_;
+  if (before > 0 && !deliver(bytes.substr(0, before), *user)) return false;
+  ++next_;
+  return before + 1 == bytes.size() || (user != nullptr && deliver(bytes.substr(before + 1), *user));
 }
 
 void Receiver::keep_ahead(Position begin, std::string_view bytes) {
@@ -100,8 +127,9 @@ void Receiver::refuse(Position begin, size_t length) {
 }
 
 void Receiver::take(Position begin, std::string_view bytes, bool fin, User* const& user, Time now) {
-  if (finished()) return refuse(begin, bytes.size() + (fin ? 1 : 0));
   const Position end = begin + bytes.size();
+  is_stalled_ |= confirmed() < next_ && begin <= confirmed() && confirmed() < end + (fin ? 1 : 0);
+  if (finished()) return refuse(begin, bytes.size() + (fin ? 1 : 0));
   // A FIN needs no room, so it may lie at the window's very edge.
   if (fin && !fin_ && end >= next_ && end <= limit_) fin_ = end;
   const Position from = std::clamp(next_, begin, end);
@@ -115,11 +143,11 @@ void Receiver::take(Position begin, std::string_view bytes, bool fin, User* cons
     return report_now();
   }
   // Bytes that fill a hole are let in whatever the budget says, since those behind them are paid for already.
-  const size_t allowed = ahead_.empty() ? commons_.allowance(unread_) : bytes.size();
+  const size_t allowed = ahead_.empty() ? commons_.allowance(unread_, commons_.totals.unread) : bytes.size();
   bool has_all = allowed >= bytes.size();
   bytes = bytes.substr(0, allowed);
   while (!bytes.empty() && user != nullptr) {
-    if (!deliver(bytes, *user)) {
+    if (!deliver_ordinary(bytes, user)) {
       has_all = false;
       break;
     }
@@ -139,6 +167,7 @@ void Receiver::take(Position begin, std::string_view bytes, bool fin, User* cons
   full_size_ = std::max<size_t>(full_size_, to - from);
   if (!sack_) reports_owed_ = 0;
   if (sack_ && (duplicate_ || !ahead_.empty())) report_now();
+  if (withholds() && is_plain && has_all) return;  // There is nothing to tell yet.
   const bool can_wait = is_plain && has_all && !finished() && next_ - acknowledged_ < 2 * size_t{full_size_};
   acknowledge_by(can_wait ? now + commons_.settings.ack_delay : kLongAgo);
 }
@@ -149,21 +178,25 @@ void Receiver::acknowledge_in(Segment& segment) {
   edge_ = next_ + window_to_offer();
   limit_ = std::max(limit_, edge_);
   acknowledged_ = next_;
+  owes_confirmation_ = false;
   ack_at_ = owes_report() ? kLongAgo : kNoDeadline;
   repeat_in(segment);
 }
 
 void Receiver::repeat_in(Segment& segment) const {
   segment.flags |= kAck;
-  segment.acknowledgment = on_wire(next_);
-  segment.window = open_window() >> scale_;
+  segment.acknowledgment = on_wire(confirmed());
+  segment.window =
+      is_stalled_ ? 0 : std::min((next_ - confirmed() + open_window()) >> scale_, kLargestWindow);
 }
 
 void Receiver::report_in(Segment& segment) {
   if (owes_report()) --reports_owed_;
   const auto duplicate = std::exchange(duplicate_, std::nullopt);
   if (!sack_) return;
-  if (duplicate) segment.sacks.push_back(*duplicate);
+  // The peer would take a report of withheld bytes for a sign that those before them are lost.
+  const Position end = duplicate ? widen(duplicate->end, next_) : 0;
+  if (duplicate && (end <= confirmed() || end > next_)) segment.sacks.push_back(*duplicate);
   ahead_.report(segment.sacks, segment.timestamps ? 3 : 4);
 }
 

@@ -136,16 +136,49 @@ TEST_F(Receiving, ADelayedAckEchoesTheEarliestSegmentAndAReportTheLastInOrder) {
   EXPECT_EQ(latest.timestamps->echo, base + 3);
 }
 
-TEST_F(Receiving, BytesWithAnOldTimestampOrNoneAreRefused) {
+TEST_F(Receiving, BytesWithAnOldTimestampAreRefusedButAPeerMaySendNone) {
   establish();
   in({.size = 5, .stamp = peers_stamp() - 1});
   EXPECT_EQ(out(), Lines{". 1 ack 1"});
   uses_stamps = false;
-  in({.size = 5});
-  EXPECT_EQ(after(5ms), Lines{});
   EXPECT_EQ(user().received, "");
-  in({.flags = kRst});
+  in({.seq = 0, .size = 1});  // A keep-alive of Windows.
+  EXPECT_EQ(out(), Lines{". 1 ack 1 sack 0:1"});
+  in({.size = 5});
+  EXPECT_EQ(user().received, stream(1, 5));
+  in({.flags = kRst, .seq = 6});
   EXPECT_EQ(user()->failure(), Failure::reset);
+}
+
+TEST_F(Receiving, AnUrgentByteIsLeftOutUnlessItIsWantedInline) {
+  establish();
+  user().reads = false;
+  in({.size = 1, .urgent = 1});
+  in({.seq = 2, .size = 3, .urgent = 6});  // It is yet to come.
+  in({.seq = 6, .size = 4});
+  in({.seq = 5, .size = 1});
+  in({.size = 1, .urgent = 1});
+  EXPECT_EQ(user().received, stream(2, 5) + stream(8, 2));
+  EXPECT_EQ(user()->status().unread, 7);
+  user()->set_options({.urgent_inline = true});
+  in({.seq = 10, .size = 1, .urgent = 1});
+  EXPECT_EQ(user().received, stream(2, 5) + stream(8, 3));
+  after(5ms);
+  EXPECT_EQ(latest.acknowledgment, peers_first + 11);
+}
+
+TEST_F(Receiving, StuckWritersLeaveRoomForReadersAndForSmallWriters) {
+  settings.budget = 2 * MiB;
+  for (int count = 0; count < 8; ++count, ++ends.local.port) {
+    establish(0);
+    while (user()->write(stream(0, 64 * KiB)) > 0) continue;
+    out();
+    EXPECT_GE(user()->status().unacknowledged, count < 6 ? 100 * KiB : 1);
+  }
+  establish();
+  in({.size = 60'000});
+  EXPECT_EQ(out(), Lines{". 1 ack 60001"});
+  EXPECT_GE(size_t{latest.window} << 7, 60'000);
 }
 
 TEST_F(Receiving, AMonthOfSilenceDoesNotMakeEveryTimestampOld) {
@@ -169,9 +202,9 @@ TEST_F(Receiving, BytesForWhichThereIsNoMemoryAreNotAcknowledged) {
   EXPECT_EQ(user().received, stream(1, 5));
 }
 
-TEST_F(Receiving, OneConnectionThatUsesUpTheBudgetLeavesEachOtherItsFloor) {
+TEST_F(Receiving, OneConnectionThatUsesUpItsDirectionsBudgetLeavesEachOtherItsFloor) {
   settings.budget = 20'000;
-  for (const size_t taken : {20'000, 4096}) {
+  for (const size_t taken : {15'000, 4096}) {
     ++ends.local.port;
     establish();
     user().reads = false;
@@ -189,6 +222,66 @@ TEST_F(Receiving, ScatteredBytesTakeBoundedMemory) {
   establish();
   for (int64_t seq = 3; seq < 200'000; seq += 2) in({.seq = seq, .size = 1});
   EXPECT_LT(memory.in_use, 1 * MiB);
+}
+
+class Withholding : public Script {
+  void SetUp() override {
+    settings.acknowledges_when_read = true;
+    establish();
+    user().reads = false;
+  }
+};
+
+TEST_F(Withholding, BytesAndTheirEndAreAcknowledgedOnlyAsTheyAreRead) {
+  in({.size = 5});
+  EXPECT_EQ(after(1s), Lines{});
+  EXPECT_EQ(write(2), segments(1, 3));
+  user()->shut_down();
+  user()->note_read(3);
+  EXPECT_EQ(out(), Lines{"F 3 ack 4"});
+  in({.flags = kFin | kAck, .seq = 6, .ack = 4});
+  EXPECT_EQ(out(), Lines{". 4 ack 4"});
+  user()->note_read(2);
+  EXPECT_EQ(out(), Lines{". 4 ack 6"});
+  EXPECT_EQ(user()->state(), State::fin_wait_2);
+  user()->note_end_read();
+  EXPECT_EQ(out(), Lines{". 4 ack 7"});
+  EXPECT_EQ(user()->state(), State::time_wait);
+}
+
+TEST_F(Withholding, APeerThatRepeatsThemIsToldToWaitUntilAllAreRead) {
+  in({.size = 5});
+  in({.seq = 6, .size = 5});
+  in({.seq = 6, .size = 5});  // A probe of the tail.
+  EXPECT_EQ(out(), Lines{". 1 ack 1"});
+  EXPECT_GT(latest.window, 0);
+  in({.size = 5});
+  EXPECT_EQ(out(), Lines{". 1 ack 1"});
+  EXPECT_EQ(latest.window, 0);
+  user()->note_read(9);
+  EXPECT_EQ(out(), Lines{". 1 ack 10"});
+  EXPECT_EQ(latest.window, 0);
+  user()->note_read(1);
+  EXPECT_EQ(out(), Lines{". 1 ack 11"});
+  EXPECT_GT(latest.window, 0);
+  EXPECT_EQ(user().received, stream(1, 10));
+}
+
+TEST_F(Withholding, ThePeersWindowAndResetCountThoughItsNumbersAreBehind) {
+  in({.size = 5, .window = 0});
+  in({.seq = 6, .window = 0});
+  EXPECT_EQ(write(2), Lines{});
+  in({.seq = 1});
+  EXPECT_EQ(out(), segments(1, 3));
+  in({.flags = kRst, .seq = 1});
+  EXPECT_EQ(user()->failure(), Failure::reset);
+}
+
+TEST_F(Withholding, AnAbortFirstTellsWhatWasRead) {
+  in({.size = 5});
+  user()->note_read(3);
+  user()->abort();
+  EXPECT_EQ(out(), (Lines{". 1 ack 4", "R 1 ack 4"}));
 }
 
 }  // namespace

@@ -14,9 +14,10 @@ constexpr int kBurstsInARoundTrip = 64;
 
 }  // namespace
 
-Sender::Sender(Commons& commons, Position first)
+Sender::Sender(Commons& commons, Position first, size_t first_buffer)
     : commons_(commons),
       first_(first),
+      first_buffer_(first_buffer),
       front_(first),
       buffer_(commons),
       board_(first, commons.settings.memory) {}
@@ -24,7 +25,7 @@ Sender::Sender(Commons& commons, Position first)
 void Sender::open(const Terms& terms, Time now) {
   mss_ = terms.mss;
   sack_ = terms.sack;
-  window_ = largest_window_ = terms.window;
+  window_ = largest_window_ = usual_window_ = terms.window;
   window_sequence_ = terms.window_sequence;
   window_start_ = first_;
   last_sent_ = now;
@@ -41,8 +42,9 @@ Position Sender::next_acceptable(uint8_t peers_scale) const {
 size_t Sender::room() const {
   if (ended()) return 0;
   const size_t most =
-      std::min(commons_.settings.send_buffer, std::max(kFirstBuffer, 2 * congestion_.window()));
-  return std::min(most - std::min(most, buffer_.size()), commons_.allowance(buffer_.size()));
+      std::min(commons_.settings.send_buffer, std::max(first_buffer_, 2 * congestion_.window()));
+  return std::min(most - std::min(most, buffer_.size()),
+                  commons_.allowance(buffer_.size(), commons_.totals.unacknowledged));
 }
 
 size_t Sender::write(std::string_view bytes) {
@@ -55,12 +57,14 @@ void Sender::end() {
   if (ended()) return;
   end_ = End::queued;
   ++commons_.totals.unacknowledged_fins;
+  if (owes_end()) ++commons_.totals.fins_after_bytes;
 }
 
 void Sender::abandon() {
   commons_.totals.abandoned_bytes += buffer_.size();
   commons_.totals.unacknowledged -= buffer_.size();
   if (end_ == End::queued) --commons_.totals.unacknowledged_fins;
+  if (owes_end()) --commons_.totals.fins_after_bytes;
   if (end_ != End::acknowledged) end_ = all_acknowledged() ? End::stopped : End::abandoned;
   buffer_.drop(buffer_.size());
 }
@@ -120,7 +124,7 @@ std::optional<Scoreboard::Span> Sender::choose_new(bool no_delay) const {
   // holds one back, so that the end of a long reply does not wait a round trip.
   const bool is_all = span.end >= last();
   const bool nagle_allows = no_delay || ended() || small_end_ <= unacknowledged();
-  if (bytes == mss_ || (is_all ? nagle_allows : bytes >= largest_window_ / 2)) return span;
+  if (bytes == mss_ || (is_all ? nagle_allows : bytes >= usual_window_ / 2)) return span;
   return std::nullopt;
 }
 

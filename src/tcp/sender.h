@@ -37,7 +37,7 @@ class Sender {
     uint8_t flags = 0;
   };
 
-  Sender(Commons& commons, Position first);
+  Sender(Commons& commons, Position first, size_t first_buffer);
 
   void open(const Terms& terms, Time now);
 
@@ -53,6 +53,12 @@ class Sender {
   bool all_acknowledged() const {
     return buffer_.size() == 0 && end_ != End::queued && end_ != End::abandoned;
   }
+  bool owes_end() const { return end_ == End::queued && last() > first_; }  // Of a stream that has had bytes.
+  int answered_window_probes() const { return window_probes_ - std::min<int>(window_probes_, tries_); }
+  int timeouts() const {
+    return recovery_ == Recovery::after_timeout && window_ > 0 ? tries_ : 0;
+  }  // In a row.
+  size_t congestion_window() const { return congestion_.window(); }
   Duration round_trip() const { return round_trip_.smooth(); }
 
   size_t room() const;
@@ -68,7 +74,7 @@ class Sender {
   bool next_slice(Slice& slice, bool no_delay, Time now);
   Time deadline() const { return std::min(alarm_at_, reorder_at_); }
   enum class Outcome : uint8_t { goes_on, probes_window, gives_up };
-  Outcome run_timers(Time now);
+  Outcome run_timers(Time now, bool limits_tries);
 
  private:
   enum class End : uint8_t {
@@ -110,6 +116,7 @@ class Sender {
 
   Commons& commons_;
   const Position first_;
+  const size_t first_buffer_;
   Position front_;  // Of the buffer.
   Buffer buffer_;
   Scoreboard board_;
@@ -122,6 +129,7 @@ class Sender {
   Position window_sequence_ = 0;
   Position window_start_ = 0;
   size_t largest_window_ = 0;
+  size_t usual_window_ = 0;  // The largest since one last stayed too small to use.
 
   Position small_end_ = 0;  // Of the latest segment that was not full.
   Time last_sent_ = kLongAgo;

@@ -44,6 +44,7 @@ void Sender::take(const Ack& ack, Time now) {
 
 void Sender::release(Position acknowledged) {
   if (acknowledged > last()) {
+    if (owes_end()) --commons_.totals.fins_after_bytes;
     end_ = End::acknowledged;
     --commons_.totals.unacknowledged_fins;
   }
@@ -61,6 +62,7 @@ void Sender::take_window(const Ack& ack) {
   window_start_ = ack.acknowledged;
   window_ = ack.window;
   largest_window_ = std::max(largest_window_, window_);
+  usual_window_ = std::max(usual_window_, window_);
 
   // A peer that shuts its window on bytes in flight has dropped them. It takes a lone FIN all the same.
   if (window_ == 0 && board_.outstanding() > board_.lost() && buffer_.size() > 0) {
@@ -169,7 +171,7 @@ void Sender::follow_recovery(const Ack& ack) {
   if (was_needless || unacknowledged() >= recovery_end_) recovery_ = Recovery::none;
 }
 
-Sender::Outcome Sender::run_timers(Time now) {
+Sender::Outcome Sender::run_timers(Time now, bool limits_tries) {
   if (now >= reorder_at_) detect_losses(now);
   if (now < alarm_at_) return Outcome::goes_on;
   const Alarm alarm = alarm_;
@@ -178,10 +180,11 @@ Sender::Outcome Sender::run_timers(Time now) {
     licence_ = Licence::tail_probe;
     return Outcome::goes_on;
   }
-  if (++tries_ > commons_.settings.tries) return Outcome::gives_up;
+  if (++tries_ > commons_.settings.tries && limits_tries) return Outcome::gives_up;
   if (alarm == Alarm::persist) {
     window_probes_ = std::min<uint8_t>(window_probes_ + 1, kMostSteps);
     licence_ = Licence::small_window;
+    if (window_ > 0) usual_window_ = window_;
     return window_ == 0 ? Outcome::probes_window : Outcome::goes_on;
   }
   ++commons_.totals.timeouts;

@@ -249,7 +249,7 @@ TEST_F(Sending, AProbeHalvesTheWindowUnlessThePeerShowsThatItCameTwice) {
     write(1000);
     answer({.ack = 3001});
     EXPECT_EQ(write(50'000).size(), sign ? 10 : 5);
-    user()->abort();
+    stack().abort_all();
     out();
   }
 }
@@ -358,6 +358,16 @@ TEST_F(Sending, EachOfManyConnectionsKeepsItsOwnDeadline) {
     EXPECT_EQ(out().size(), 1);
     EXPECT_EQ(latest.source.port, 5000 + index);
   }
+}
+
+TEST_F(Sending, AWindowThatStaysSmallIsUsedWithoutWaitingEachTime) {
+  establish();
+  in({.window = 100});
+  EXPECT_EQ(write(1000), Lines{});
+  wait();
+  EXPECT_EQ(out(), segments(1, 101));
+  in({.ack = 101, .window = 100});
+  EXPECT_EQ(out(), segments(101, 201));
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ struct Settings {
   std::optional<uint32_t>
       unrouted_from;  // No wire leads to this address or a higher one, so any packet fits.
 
-  // The most for one connection. Each begins with 256 KiB, and gets more as it moves more.
+  // The most for one connection. Each begins with 256 KiB, and gets more as it moves more. Towards an
+  // unrouted peer it begins with 1 MiB, since it also keeps what is on its way beyond that peer.
   size_t send_buffer = 4 * MiB;
   size_t receive_buffer = 4 * MiB;
   // For all bytes that are unacknowledged, unread or out of order. Beyond it each connection may still hold
@@ -30,6 +31,9 @@ struct Settings {
   size_t most_handshakes = 1024;
   size_t most_time_waits = 4096;
 
+  // For a user that passes bytes on. The peer then learns that they have arrived only at `note_read`, and of
+  // its FIN only at `note_end_read`.
+  bool acknowledges_when_read = false;
   Duration ack_delay = 5ms;  // A lone ACK costs a checkpoint, so it waits this long for a reply to carry it.
   Duration least_timeout = 200ms;
   Duration longest_timeout = 60s;
@@ -39,9 +43,8 @@ struct Settings {
 
   std::pmr::memory_resource* memory = std::pmr::new_delete_resource();  // For all that the stack allocates.
 
-  size_t mtu_to(uint32_t peer) const {
-    return unrouted_from && peer >= *unrouted_from ? kLargestPacket : mtu;
-  }
+  bool is_unrouted(uint32_t peer) const { return unrouted_from && peer >= *unrouted_from; }
+  size_t mtu_to(uint32_t peer) const { return is_unrouted(peer) ? kLargestPacket : mtu; }
 };
 
 }  // namespace keel::tcp

@@ -13,6 +13,7 @@ namespace {
 constexpr uint16_t kFirstFreePort = 32'768;  // Linux's range.
 constexpr uint16_t kFreePorts = 28'232;
 constexpr int kPortTries = 256;
+constexpr Duration kFloodLasts = 20s;
 constexpr Duration kSequenceTick = 4us;  // RFC 6528.
 
 // Keeps the secret's uses apart.
@@ -177,13 +178,24 @@ class Stack::Engine {
     follow(*block);
   }
 
-  // Every handshake gets a place, at the cost of the oldest. SYN cookies would need none, but then a replayed
-  // ACK could open a finished connection again, and repeat its request.
+  // An evicted peer may be connected already, while one that is ignored only asks again. But the handshakes
+  // of a flood never end. So once one has gone unanswered, each newcomer takes the place of the oldest.
+  bool make_room_for_handshake(const Ends& ends, Time now) {
+    if (handshakes_.size() < commons_.settings.most_handshakes ||
+        handshakes_.size() < listener_->room_for_handshakes(ends))
+      return true;
+    if (handshakes_.front().is_unanswered()) flood_ends_ = now + kFloodLasts;
+    if (now >= flood_ends_) return false;
+    evict(handshakes_.front());
+    return true;
+  }
+
+  // SYN cookies would need no place, but then a replayed ACK could open a finished connection again, and
+  // repeat its request.
   void take_syn(const Ends& ends, const Segment& syn, Time now) {
     const auto answer = listener_ == nullptr ? Listener::Answer::refuse : listener_->consider(ends);
     if (answer == Listener::Answer::refuse) answer_with_reset(syn);
-    if (answer != Listener::Answer::admit) return;
-    if (handshakes_.size() >= commons_.settings.most_handshakes) evict(handshakes_.front());
+    if (answer != Listener::Answer::admit || !make_room_for_handshake(ends, now)) return;
     if (ControlBlock* block = add(ends, now)) {
       block->answer(syn, now);
       follow(*block);
@@ -269,7 +281,7 @@ class Stack::Engine {
     by_ends_.erase(block.ends());
     --commons_.totals.connections;
     if (listener_ == nullptr) return;
-    if (block.abandoned_bytes() > 0) listener_->lost(block.ends(), block.abandoned_bytes());
+    if (const std::optional<size_t> bytes = block.loss()) listener_->lost(block.ends(), *bytes);
     listener_->gone(block.ends());
   }
 
@@ -288,6 +300,7 @@ class Stack::Engine {
   BlockList<Stirred> stirred_;
   BlockList<Expendable> handshakes_;  // Both have the oldest first.
   BlockList<Expendable> time_wait_;
+  Time flood_ends_ = kLongAgo;
   uint64_t ports_chosen_ = 0;
   uint16_t ports_scattered_ = 0;
   bool entered_ = false;
@@ -311,6 +324,10 @@ std::vector<Status> Stack::table() const { return engine_->table(); }
 
 void Stack::resume(Time now) {
   engine_->for_each([now](ControlBlock& block) { block.resume(now); });
+}
+
+void Stack::excuse_silence(Time now) {
+  engine_->for_each([now](ControlBlock& block) { block.excuse_silence(now); });
 }
 
 void Stack::abort_unacknowledged() {

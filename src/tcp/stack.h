@@ -28,13 +28,16 @@ class Listener {
 
   // A SYN has come. It must not throw.
   virtual Answer consider(const Ends& ends) = 0;
+  // How many handshakes may be under way beside this one, if that is more than the settings say.
+  virtual size_t room_for_handshakes(const Ends&) noexcept { return 0; }
   // The peer has completed a handshake. Return the connection's user, or else null, after which the stack
   // asks again at the peer's next segment. std::bad_alloc counts as null. To refuse it after all, abort it
   // and return null.
   virtual User* accept(Connection& connection) = 0;
   // A connection, in either direction, has sent its last packet, and its ends are free. It must not throw.
   virtual void gone(const Ends&) {}
-  // Just before that, if written bytes went with it. It must not throw.
+  // Just before that, if written bytes went with it. With 0, only the FIN after them did, and the peer may
+  // still wait for that. It must not throw.
   virtual void lost(const Ends&, size_t /*unacknowledged*/) {}
 
  protected:
@@ -46,6 +49,7 @@ struct Totals {
   // Both are zero once everything written has arrived, which is what draining waits for.
   size_t unacknowledged = 0;
   size_t unacknowledged_fins = 0;
+  size_t fins_after_bytes = 0;  // Among those.
   size_t unread = 0;
   size_t buffered = 0;  // What counts against the budget.
 
@@ -79,10 +83,12 @@ class Stack {
 
   const Totals& totals() const;
 
-  // Only these four take time in proportion to the number of connections.
+  // Only these five take time in proportion to the number of connections.
   // Packets may have been lost wholesale, as at a failover: sends all that is unacknowledged, with no
   // back-off.
   void resume(Time now);
+  // This end's packets have been held up, so the silence so far is no fault of the peers'.
+  void excuse_silence(Time now);
   // Fails every connection as `aborted`, and resets its peer.
   void abort_all();
   void abort_unacknowledged();  // The same for those that wait for an acknowledgement.

@@ -22,21 +22,22 @@ class Stamps {
   }
 
   // PAWS. After 24 days the peer's clock may have turned half way, so an idle connection takes any value.
+  // As on Linux, and against RFC 7323, 3.2, a segment may lack them. Windows' keep-alives do.
   bool is_stale(const Segment& segment, Time now) const {
-    return in_use_ && age_of(segment) > 0 && now - recent_at_ <= 24 * 24h;
+    return in_use_ && segment.timestamps && age_of(segment) > 0 && now - recent_at_ <= 24 * 24h;
   }
   int32_t age_of(const Segment& segment) const {
     return static_cast<int32_t>(recent_ - segment.timestamps->value);
   }
   void note(const Segment& segment, Time now) {
-    if (!in_use_) return;
+    if (!in_use_ || !segment.timestamps) return;
     recent_ = segment.timestamps->value;
     recent_at_ = now;
   }
 
   // The end of the tick in which this end sent the value that the segment echoes.
   std::optional<Time> echoed(const Segment& segment, Time now) const {
-    if (!in_use_) return std::nullopt;
+    if (!in_use_ || !segment.timestamps) return std::nullopt;
     const std::chrono::milliseconds ago(static_cast<int32_t>(value_at(now) - segment.timestamps->echo));
     return std::chrono::floor<std::chrono::milliseconds>(now) - ago + 1ms;
   }

@@ -24,7 +24,7 @@ constexpr Duration kDialPatience = 10s;
 constexpr Duration kLastWords = 200ms;
 
 tcp::Settings stack_settings() {
-  tcp::Settings settings{.mtu = kMtu, .most_handshakes = kMostDials};
+  tcp::Settings settings{.unrouted_from = 0, .most_handshakes = kMostDials, .acknowledges_when_read = true};
   KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&settings.secret), sizeof settings.secret) == 1);
   return settings;
 }

@@ -2,6 +2,8 @@
 #include "tunnel/relay.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <csignal>
 
@@ -41,6 +43,9 @@ class Tunnel : public testing::Test {
     const auto endings = [this] { return cluster_.with_guest([](Guest& guest) { return guest.endings; }); };
     eventually([&] { return endings().size() >= count; });
     return endings();
+  }
+  bool guest_comes_to(const std::function<bool(Guest&)>& holds) {
+    return eventually([&] { return cluster_.with_guest(holds); });
   }
   void guest_dials_bank() {
     cluster_.with_guest([](Guest& guest) { guest.dial(kBankInGuest, kEcho, steady_now()); });
@@ -159,46 +164,100 @@ TEST_F(Tunnel, EachDirectionEndsByItself) {
   EXPECT_THAT(guests_endings(2), ElementsAre("read 3145728", "read 5242880"));
 }
 
-TEST_F(Tunnel, AllThatCameBeforeAnEndReachesASlowReader) {
+// More than Linux holds for a reader that has stopped, and less than the guest does.
+constexpr size_t kBeyondASocket = 250 * KiB;
+
+TEST_F(Tunnel, AllThatCameBeforeAnEndReachesASlowReaderAndIsAcknowledgedNoSooner) {
   Command command(as_operator(), {kEcho});
   const Peer peer = command.connect(kEcho);
-  const std::string text(400 * KiB, 'x');
+  const std::string text(kBeyondASocket, 'x');
   ASSERT_TRUE(peer.write(text));
   peer.shut_down();
-  ASSERT_THAT(guests_endings(), ElementsAre("read 409600"));
-  ASSERT_TRUE(eventually([&] { return cluster_.open_connections() == 0; }));
+  ASSERT_THAT(guests_endings(), ElementsAre(fmt::format("read {}", text.size())));
+  ASSERT_TRUE(guest_comes_to([](Guest& guest) { return guest.totals().timeouts > 0; }));
+  EXPECT_GT(cluster_.with_guest([](Guest& guest) { return guest.totals().unacknowledged; }), 0);
   EXPECT_TRUE(peer.read(MiB) == text + "<end>");
+  EXPECT_TRUE(eventually([&] { return cluster_.open_connections() == 0; }));
 }
 
-TEST_F(Tunnel, EvenIfTheGuestHasForgottenTheConnectionSince) {
+TEST_F(Tunnel, AnAcknowledgedEndStaysCleanThoughTheGuestForgetsTheConnection) {
   Command command(as_operator(), {kEcho});
   const Peer peer = command.connect(kEcho);
-  const std::string text(400 * KiB, 'x');
+  const std::string text(20 * KiB, 'x');
   ASSERT_TRUE(peer.write(text));
-  const auto comes_to_hold = [&](const auto& holds) {
-    return eventually([&] { return cluster_.with_guest(holds); });
-  };
-  ASSERT_TRUE(comes_to_hold([&](Guest& guest) { return guest.acknowledged_bytes() == text.size(); }));
+  ASSERT_TRUE(guest_comes_to([&](Guest& guest) { return guest.acknowledged_bytes() == text.size(); }));
   cluster_.with_guest([](Guest& guest) { guest.first_connection().shut_down(); });
-  ASSERT_TRUE(comes_to_hold([](Guest& guest) { return guest.first_connection().all_acknowledged(); }));
+  ASSERT_TRUE(guest_comes_to([](Guest& guest) { return guest.first_connection().all_acknowledged(); }));
   cluster_.with_guest([](Guest& guest) { guest.abort_all(); });
   ASSERT_TRUE(eventually([&] { return cluster_.open_connections() == 0; }));
   ASSERT_TRUE(echoes(command.connect(kEcho)));  // So the reset has come.
   EXPECT_TRUE(peer.read(MiB) == text + "<end>");
 }
 
-TEST_F(Tunnel, AndAllThatWasAcknowledgedBeforeAReset) {
-  Command command(as_operator(), {kEcho});
-  const Peer peer = command.connect(kEcho);
-  const std::string text(400 * KiB, 'x');
-  ASSERT_TRUE(peer.write(text));
-  ASSERT_TRUE(eventually([&] {
-    return cluster_.with_guest([&](Guest& guest) { return guest.acknowledged_bytes() == text.size(); });
-  }));
-  cluster_.with_guest([](Guest& guest) { guest.abort_all(); });
+TEST_F(Tunnel, AllThatWasAcknowledgedBeforeAResetReachesASlowReader) {
+  Command command(as_operator(), {kSource, kEcho});
+  const Peer peer = command.connect(kSource);
+  ASSERT_TRUE(guest_comes_to(
+      [](Guest& guest) { return guest.acknowledged_bytes() > 0 && guest.totals().timeouts > 0; }));
+  const uint64_t acknowledged = cluster_.with_guest([](Guest& guest) {
+    const uint64_t bytes = guest.acknowledged_bytes();
+    guest.abort_all();
+    return bytes;
+  });
   ASSERT_TRUE(eventually([&] { return cluster_.open_connections() == 0; }));
   ASSERT_TRUE(echoes(command.connect(kEcho)));  // So the reset has come.
-  EXPECT_TRUE(peer.read(MiB) == text + "<reset>");
+  EXPECT_TRUE(peer.read(acknowledged) == std::string(acknowledged, '\0'));
+  EXPECT_THAT(peer.read(64 * MiB), testing::EndsWith("<reset>"));
+}
+
+TEST_F(Tunnel, BytesForAPeerThatHasClosedAreNeverAcknowledged) {
+  Command command(as_operator(), {kDeaf});
+  command.connect(kDeaf);
+  ASSERT_TRUE(guest_comes_to(
+      [](Guest& guest) { return guest.has_connection() && guest.first_connection().peer_finished(); }));
+  cluster_.with_guest([](Guest& guest) { guest.first_connection().write("pay"); });
+  ASSERT_THAT(guests_endings(), ElementsAre(to_string(tcp::Failure::reset)));
+  EXPECT_EQ(cluster_.with_guest([](Guest& guest) { return guest.totals().abandoned_bytes; }), 3);
+}
+
+// A greeting that comes after the reset makes a write find it first, and then a read shows a plain end.
+TEST_F(Tunnel, AllThatLinuxHasAcknowledgedReachesTheGuestBeforeItsPeersReset) {
+  Command command(as_operator(), {kDeaf});
+  size_t rounds = 0;
+  for (const bool greets : {false, true}) {
+    Peer peer = command.connect(kDeaf);
+    const size_t acknowledged = peer.write_until_stuck(256 * MiB) - peer.unacknowledged();
+    peer.reset();
+    ASSERT_TRUE(guest_comes_to([](Guest& guest) { return guest.has_connection(); }));
+    if (greets) cluster_.with_guest([](Guest& guest) { guest.first_connection().write("hello"); });
+    cluster_.fail_over(10ms);
+    cluster_.with_guest([](Guest& guest) { guest.read_first_connection(); });
+    EXPECT_EQ(guests_endings(++rounds).back(), to_string(tcp::Failure::reset));
+    EXPECT_GE(cluster_.with_guest([](Guest& guest) { return guest.received_before_failure; }), acknowledged);
+  }
+}
+
+TEST_F(Tunnel, AnIdlePeerIsProbedSoonOnlyIfTheGuestProbes) {
+  Command command(as_operator(), {kEcho});
+  const Peer peer = command.connect(kEcho);
+  ASSERT_TRUE(echoes(peer));
+  // The relay is in this process, so its socket is the one whose peer has that address.
+  const auto idle_time = [port = htons(peer.address().port)] {
+    int seconds = 0;
+    for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+      sockaddr_in far{};
+      socklen_t size = sizeof far;
+      if (::getpeername(descriptor, reinterpret_cast<sockaddr*>(&far), &size) != 0 || far.sin_port != port)
+        continue;
+      size = sizeof seconds;
+      ::getsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, &size);
+    }
+    return seconds * 1s;
+  };
+  EXPECT_EQ(idle_time(), 2h);
+  cluster_.with_guest(
+      [](Guest& guest) { guest.first_connection().set_options({.keep_alive = {{.idle = 10ms}}}); });
+  EXPECT_TRUE(eventually([&] { return idle_time() == 30s; }));
 }
 
 TEST_F(Tunnel, AnAbortIsAResetAtTheOtherEnd) {

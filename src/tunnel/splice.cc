@@ -8,15 +8,33 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "base/result.h"
+#include "net/tcp_health.h"
+
 namespace keel::tunnel {
 namespace {
 
-constexpr Duration kLookEvery = 20ms;
-// A peer that reads only once it has written all would otherwise wait for ever.
-constexpr Duration kPatience = 2min;
+// An acknowledgement wakes nobody, so the socket is asked: less often, the longer that nothing has moved. A
+// few bytes first wait for a reply that can carry their ACK, since a lone one costs the guest a turn.
+constexpr size_t kFewBytes = 32 * KiB;
+constexpr Duration kFirstLookAtFew = 5ms;
+constexpr Duration kFirstLook = 500us;
+constexpr Duration kLatestLook = 100ms;
+// Linux's own times, so that an outage ends no idle connection unless the guest has asked for that.
+constexpr tcp::KeepAlive kKeepAlive;
+// About 25 s. A guest that reads only once it has written all would otherwise wait for ever.
+constexpr int kWindowProbesOfWriter = 6;
 
 void set_linger(const Socket& socket, linger value) {
   ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &value, sizeof value);
+}
+
+bool has_closed(const Socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  KEEL_ASSERT(::getsockopt(socket.descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0);
+  return info.tcpi_state == TCP_CLOSE;
 }
 
 }  // namespace
@@ -24,8 +42,13 @@ void set_linger(const Socket& socket, linger value) {
 void reset_when_closed(const Socket& socket) { set_linger(socket, {.l_onoff = 1, .l_linger = 0}); }
 
 Splice::Splice(std::unique_ptr<Socket> socket, Buffers& buffers, std::function<void(Splice&)> stir)
-    : socket_(std::move(socket)), buffers_(buffers), stir_(std::move(stir)) {
+    : socket_(std::move(socket)),
+      buffers_(buffers),
+      stir_(std::move(stir)),
+      look_timer_(socket_->executor()) {
   reset_when_closed(*socket_);
+  socket_->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAlive.idle / 1s);
+  socket_->set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAlive.interval / 1s);
 }
 
 Splice::~Splice() {
@@ -34,7 +57,8 @@ Splice::~Splice() {
 
 void Splice::join(tcp::Connection& connection) {
   connection_ = &connection;
-  connection.set_options({.no_delay = true});  // The local program's own TCP has gathered what it wanted to.
+  // The local program's own TCP has gathered what it wanted to.
+  connection.set_options({.no_delay = true, .urgent_inline = true});
   stir();
 }
 
@@ -51,48 +75,52 @@ bool Splice::take(std::string_view bytes) {
 
 bool Splice::work() {
   is_stirred_ = false;
-  if (to_local_ == Flow::open) to_local_ = write_local();
-  if (to_local_ == Flow::broken) return false;
-  if (connection_->failure()) return outlast_failure();
-  if (from_local_ == Flow::open) from_local_ = read_local();
-  if (from_local_ == Flow::broken) return false;
-  if (from_local_ == Flow::open || to_local_ == Flow::open) return true;
-  // Both have ended in order. The stack and the kernel each go on delivering what they have.
+  if (connection_->is_probed() && !std::exchange(is_watched_, true))
+    watch_peer(socket_->descriptor(), Watch::loosely);
+  if (to_local_ == ToLocal::open) write_local();
+  if (connection_->failure()) {
+    // If the guest had ended its side in order, as a restart does, the end is a clean one. Linux still resets
+    // the socket if its program has written more.
+    confirm();
+    if (to_local_ != ToLocal::open && to_local_ != ToLocal::broken && unconfirmed_ == 0)
+      set_linger(*socket_, {});
+    return false;
+  }
+  if (from_local_ == FromLocal::open) read_local();
+  if (std::exchange(is_look_due_, false) || from_local_ == FromLocal::broken) confirm();
+  if (from_local_ == FromLocal::broken || to_local_ == ToLocal::broken) return outlast_local_failure();
+  if (unconfirmed_ > 0 || to_local_ == ToLocal::ending) look_later();
+  if (from_local_ == FromLocal::open || to_local_ != ToLocal::ended) return true;
+  // Both have ended in order. The stack goes on delivering what it has.
   std::exchange(connection_, nullptr)->close();
   set_linger(*socket_, {});
   return false;
 }
 
-// The guest counts what the tunnel has acknowledged as delivered, so that goes to the local peer's kernel
-// before any reset does. If the guest had ended its side in order, as a restart does, the end is a clean one.
-// Linux still resets the socket if its program has written more.
-bool Splice::outlast_failure() {
-  if (to_local_ == Flow::ended) {
-    set_linger(*socket_, {});
-    return false;
-  }
-  int unacknowledged = 0;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::ioctl(socket_->descriptor(), SIOCOUTQ, &unacknowledged);
-  ::getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  const size_t left = unwritten_.size() - written_ + unacknowledged;
-  if (left == 0 || info.tcpi_state == TCP_CLOSE) return false;
-
-  const Time now = steady_now();
-  if (!last_bytes_) last_bytes_.emplace(socket_->executor());
-  if (std::exchange(last_bytes_->left, left) != left) last_bytes_->moved_at = now;
-  last_bytes_->timer.after(kLookEvery, [this] { stir(); });  // An acknowledgement wakes nobody.
-  return now - last_bytes_->moved_at < kPatience;
+// The socket still gives what came before its reset, and the guest may take any time to read that.
+bool Splice::outlast_local_failure() {
+  if (connection_->status().unread > 0)
+    connection_->set_options(
+        {.no_delay = true, .urgent_inline = true, .window_probes = kWindowProbesOfWriter});
+  return from_local_ == FromLocal::open || !connection_->all_acknowledged();
 }
 
-Splice::Flow Splice::write_local() {
+void Splice::write_local() {
   if (!unwritten_.empty() && !awaits_writable_) {
     const ssize_t count =
         ::send(socket_->descriptor(), &unwritten_[written_], unwritten_.size() - written_, MSG_NOSIGNAL);
-    if (count < 0 && errno != EAGAIN) return Flow::broken;
-    if (count > 0) connection_->note_read(count);
-    written_ += std::max<ssize_t>(count, 0);
+    if (count < 0 && errno != EAGAIN) {
+      has_taken_error_ = errno != EPIPE;  // That one follows a FIN.
+      confirm();
+      to_local_ = ToLocal::broken;
+      return;
+    }
+    if (count > 0) {
+      written_ += count;
+      unconfirmed_ += count;
+      moved_at_ = steady_now();
+      is_look_due_ |= unconfirmed_ > kFewBytes;
+    }
     if (written_ >= unwritten_.size() - written_) unwritten_.erase(0, std::exchange(written_, 0));
     if (unwritten_.empty()) {
       if (unwritten_.capacity() > buffers_.spare.capacity()) unwritten_.swap(buffers_.spare);
@@ -105,20 +133,56 @@ Splice::Flow Splice::write_local() {
       });
     }
   }
-  if (!unwritten_.empty() || !connection_->peer_finished()) return Flow::open;
-  return ::shutdown(socket_->descriptor(), SHUT_WR) == 0 ? Flow::ended : Flow::broken;
+  if (!unwritten_.empty() || !connection_->peer_finished()) return;
+  const bool is_shut = ::shutdown(socket_->descriptor(), SHUT_WR) == 0;
+  if (!is_shut) confirm();
+  to_local_ = is_shut ? ToLocal::ending : ToLocal::broken;
+  moved_at_ = steady_now();
+  is_look_due_ = true;
+}
+
+// Linux counts a FIN as one more byte, and keeps the count when the connection fails.
+void Splice::confirm() {
+  const size_t fin = to_local_ == ToLocal::ending ? 1 : 0;
+  if (to_local_ == ToLocal::broken || unconfirmed_ + fin == 0) return;
+  int queued = 0;
+  KEEL_ASSERT(::ioctl(socket_->descriptor(), SIOCOUTQ, &queued) == 0);
+  const size_t count = unconfirmed_ + fin - std::min<size_t>(unconfirmed_ + fin, queued);
+  const size_t bytes = std::min(count, unconfirmed_);
+  connection_->note_read(bytes);
+  unconfirmed_ -= bytes;
+  if (count > bytes) {
+    connection_->note_end_read();
+    to_local_ = ToLocal::ended;
+  }
+  if (count > 0) moved_at_ = steady_now();
+}
+
+void Splice::look_later() {
+  if (std::exchange(awaits_look_, true)) return;
+  const Duration least = unconfirmed_ > kFewBytes ? kFirstLook : kFirstLookAtFew;
+  look_timer_.after(std::clamp((steady_now() - moved_at_) / 4, least, kLatestLook), [this] {
+    awaits_look_ = false;
+    // Once the peer has ended its side, nothing else would show its reset.
+    const bool is_closed = has_closed(*socket_);
+    confirm();
+    if (is_closed && (unconfirmed_ > 0 || to_local_ == ToLocal::ending)) to_local_ = ToLocal::broken;
+    stir();
+  });
 }
 
 // With no room it stops reading, and `changed` follows when there is some.
-Splice::Flow Splice::read_local() {
+void Splice::read_local() {
   if (!unsent_.empty()) unsent_.erase(0, connection_->write(unsent_));
   const size_t room = std::min(connection_->room(), buffers_.for_reading.size());
-  if (!connection_->opened() || !unsent_.empty() || room == 0 || awaits_readable_) return Flow::open;
+  if (!connection_->opened() || !unsent_.empty() || room == 0 || awaits_readable_) return;
   const ssize_t count = ::recv(socket_->descriptor(), buffers_.for_reading.data(), room, 0);
-  if (count < 0 && errno != EAGAIN) return Flow::broken;
-  if (count == 0) {
-    connection_->shut_down();
-    return Flow::ended;
+  const bool has_failed = count < 0 ? errno != EAGAIN : count == 0 && has_taken_error_;
+  is_look_due_ |= count >= 0;  // What has come may have acknowledged something.
+  if (has_failed || count == 0) {
+    if (!has_failed) connection_->shut_down();
+    from_local_ = has_failed ? FromLocal::broken : FromLocal::ended;
+    return;
   }
   const std::string_view bytes(buffers_.for_reading.data(), std::max<ssize_t>(count, 0));
   unsent_ = bytes.substr(connection_->write(bytes));
@@ -127,7 +191,6 @@ Splice::Flow Splice::read_local() {
     awaits_readable_ = false;
     stir();
   });
-  return Flow::open;
 }
 
 }  // namespace keel::tunnel

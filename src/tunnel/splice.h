@@ -1,5 +1,9 @@
 // Joins a local socket to a connection of a TCP stack. Each side gets bytes only as fast as it takes them,
 // and each direction ends by itself.
+//
+// The guest's bytes, and their end, are acknowledged only once the local peer has acknowledged them. So the
+// guest's kernel knows what is lost, as it would with no tunnel. Linux acknowledges the local peer's bytes by
+// itself, so all of those go to the guest before any reset does.
 #pragma once
 
 #include "net/socket.h"
@@ -23,44 +27,50 @@ class Splice final : public tcp::User {
   // `stir` asks for a call of `work` soon, and is not called again before that.
   Splice(std::unique_ptr<Socket> socket, Buffers& buffers, std::function<void(Splice&)> stir);
   Splice(const Splice&) = delete;
-  ~Splice();  // Resets both sides, unless `work` has said that it is over.
+  ~Splice();  // Resets both sides, unless they have ended in order.
 
-  void join(tcp::Connection& connection);
+  void join(tcp::Connection& connection);  // Its stack must have `acknowledges_when_read`.
   // Moves what it can, and says whether there may be more to come.
   bool work();
 
  private:
-  enum class Flow : uint8_t { open, ended, broken };
+  enum class FromLocal : uint8_t { open, ended, broken };
+  enum class ToLocal : uint8_t {
+    open,
+    ending,  // The socket has been shut down.
+    ended,   // Its peer has acknowledged that.
+    broken,
+  };
 
   bool take(std::string_view bytes) override;
   void changed() override { stir(); }
-  // Those that are still on their way to the local peer when the connection has failed.
-  struct LastBytes {
-    explicit LastBytes(const Executor& executor) : timer(executor) {}
-
-    size_t left = 0;
-    Time moved_at;
-    Timer timer;
-  };
 
   void stir();
-  Flow read_local();
-  bool outlast_failure();
-  Flow write_local();
+  void read_local();
+  void write_local();
+  void confirm();
+  void look_later();
+  bool outlast_local_failure();
 
   const std::unique_ptr<Socket> socket_;
   Buffers& buffers_;
   const std::function<void(Splice&)> stir_;
   tcp::Connection* connection_ = nullptr;
-  Flow from_local_ = Flow::open;
-  Flow to_local_ = Flow::open;
+  FromLocal from_local_ = FromLocal::open;
+  ToLocal to_local_ = ToLocal::open;
   std::string unsent_;     // Read from the socket, when the stack had less room than it said.
   std::string unwritten_;  // For the socket, from `written_` on. The window bounds it.
   size_t written_ = 0;
+  size_t unconfirmed_ = 0;  // In the socket, and not known to be acknowledged.
+  Time moved_at_;           // When that last changed.
   bool awaits_readable_ = false;
   bool awaits_writable_ = false;
+  bool awaits_look_ = false;
+  bool is_look_due_ = false;
   bool is_stirred_ = false;
-  std::optional<LastBytes> last_bytes_;
+  bool is_watched_ = false;
+  bool has_taken_error_ = false;  // A send has, so a read would show the broken stream as ended.
+  Timer look_timer_;
 };
 
 }  // namespace keel::tunnel

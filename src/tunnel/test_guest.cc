@@ -86,6 +86,11 @@ Bytes Guest::run(Time now) {
   return batch;
 }
 
+void Guest::read_first_connection() {
+  sockets_.front().service = kSink;
+  sockets_.front().changed();
+}
+
 uint64_t Guest::acknowledged_bytes() const {
   uint64_t bytes = 0;
   for (const tcp::Status& each : stack_.table()) bytes += each.acknowledged;
@@ -98,6 +103,7 @@ bool Guest::serve(Socket& socket) {
   const bool aborts = socket.service == kAborts && socket.unread.find('!') != std::string::npos;
   if (aborts || connection.failure()) {
     endings.emplace_back(to_string(connection.failure().value_or(tcp::Failure::aborted)));
+    received_before_failure = socket.read + socket.unread.size();
     connection.abort();
     return false;
   }

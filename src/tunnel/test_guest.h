@@ -29,11 +29,14 @@ class Guest final : tcp::Listener {
   Time deadline() const { return stack_.deadline(); }
 
   void abort_all() { stack_.abort_all(); }
+  bool has_connection() const { return !sockets_.empty(); }
+  void read_first_connection();  // It becomes a sink.
   tcp::Connection& first_connection() { return *sockets_.front().connection; }
   uint64_t acknowledged_bytes() const;  // On its open connections.
   const tcp::Totals& totals() const { return stack_.totals(); }
   // For each socket that is over: its failure, or how many bytes it read.
   std::vector<std::string> endings;
+  uint64_t received_before_failure = 0;  // By the latest socket that failed.
 
  private:
   struct Socket final : tcp::User {
@@ -42,7 +45,7 @@ class Guest final : tcp::Listener {
     void changed() override;
 
     Guest& guest;
-    const uint16_t service;
+    uint16_t service;
     tcp::Connection* connection = nullptr;
     std::list<Socket>::iterator place;
     std::string unread;

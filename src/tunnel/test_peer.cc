@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 
 #include <atomic>
 #include <cstring>
@@ -80,6 +81,12 @@ size_t Peer::write_until_stuck(size_t most) const {
     taken += count;
   }
   return taken;
+}
+
+size_t Peer::unacknowledged() const {
+  int count = 0;
+  KEEL_ASSERT(::ioctl(*socket_, TIOCOUTQ, &count) == 0);
+  return count;
 }
 
 std::string Peer::read(size_t count) const {

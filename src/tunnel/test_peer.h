@@ -21,6 +21,7 @@ class Peer {
   bool write(std::string_view bytes) const;
   size_t write_until_stuck(
       size_t most) const;  // Gives how many were taken before a quarter of a second's stall.
+  size_t unacknowledged() const;
   // So many bytes. If fewer come, "<end>", "<reset>" or "<silence>" follows them.
   std::string read(size_t count) const;
   void pass_to(const Peer& other, Duration delay) const;  // All that it reads, each piece after the delay.

@@ -26,6 +26,7 @@ class Script : public testing::Test {
     SackBlocks sacks;
     std::optional<uint32_t> stamp;  // By default, the present.
     std::optional<uint32_t> echo;   // By default, the latest.
+    uint16_t urgent = 0;
   };
 
   // The peer's bytes, which depend on their place.
@@ -49,7 +50,8 @@ class Script : public testing::Test {
                     .acknowledgment = static_cast<uint32_t>(first + what.ack),
                     .flags = what.flags,
                     .window = what.window,
-                    .payload = payload};
+                    .payload = payload,
+                    .urgent = what.urgent};
     if (segment.has(kSyn)) {
       segment.mss = peers_mss.value_or(kMss + (uses_stamps ? 12 : 0));
       segment.window_scale = peers_scale;
