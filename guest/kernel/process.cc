@@ -58,9 +58,10 @@ std::optional<std::string> Launch::variable(std::string_view name) const {
 }
 
 void prepare_to_end(Ending ending) {
+  const bool was_asked = host_has_signalled;  // A signal may still come, when nobody is there to get it.
   abandon_all_robust_futexes();
   if (at_end != nullptr) at_end(ending);
-  if (ending != Ending::no_memory) drain_connections();
+  if (ending != Ending::no_memory) drain_connections(was_asked);
 }
 
 const Launch& launch() { return launched; }

@@ -36,7 +36,9 @@ struct AtStart {
 enum class Ending : uint8_t { success, failure, signal, no_memory };
 void prepare_to_end(Ending ending);
 inline void (*at_end)(Ending ending) = nullptr;  // Part of that, if it is set.
-inline void (*drain_connections)() = [] {};      // The last part. It may take many checkpoints.
+inline void (*drain_connections)(bool was_asked) = [](bool) {
+};  // The last part. It may take many checkpoints.
+inline bool host_has_signalled = false;
 inline bool host_has_sent_kill = false;
 // As any process but the first ends, before its descriptors close. It must neither allocate nor wake a
 // thread.

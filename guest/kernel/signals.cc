@@ -402,6 +402,7 @@ int64_t on_runners_call(const vm::SystemCall& call) {
     call_runner(vm::KernelCall::crash, &current_thread().turn, SIGKILL);
   }
   if (call.number == SYS_exit_group) end_guest(SIGKILL, Ending::no_memory);
+  host_has_signalled = true;
   host_has_sent_kill |= call.arguments[1] == SIGKILL;
   send_signal({.si_signo = static_cast<int>(call.arguments[1]), .si_code = SI_USER}, first_process());
   return 0;

@@ -7,6 +7,18 @@
 #include "tcp/testing/path.h"
 #include "tcp/testing/recorder.h"
 
+namespace {
+bool lacks_large_blocks = false;
+}
+
+// As the kernel's own does when memory is short.
+void* operator new(size_t size) {
+  void* memory = lacks_large_blocks && size > 4096 ? nullptr : std::malloc(size);
+  return memory != nullptr ? memory : throw std::bad_alloc();
+}
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, size_t) noexcept { std::free(memory); }
+
 namespace keel::kernel {
 namespace {
 
@@ -20,6 +32,7 @@ class GuestNetwork : public testing::Test, Network::Device {
  protected:
   GuestNetwork() { network.resume(kOurs, now); }
 
+  void wrote() override {}
   void ended(const tcp::Ends&) override {}
   void lost(const tcp::Ends&, size_t unacknowledged, size_t unread) override {
     losses.emplace_back(unacknowledged, unread);
@@ -160,17 +173,46 @@ TEST_F(GuestNetwork, OnlyAnOperatorsTunnelReachesLoopbackAndSeemsToComeFromThere
   EXPECT_EQ(socket->remote->host, INADDR_LOOPBACK);
 }
 
-TEST_F(GuestNetwork, AFullBacklogDelaysAConnectionAndLosesNoneOfItsBytes) {
+TEST_F(GuestNetwork, ABurstBeyondTheBacklogIsQueuedAndLaterSynsWait) {
   const SocketPointer listener = listen(0);
-  dial_in();
-  dial_in()->write("early");
+  for (int count = 0; count < 300; ++count)
+    peers.connect(peer, {{kTheirs, 0}, {kOurs, kPort}}, now)->write("early");
+  while (const auto packet = peer.next_packet(now)) network.receive(packet->bytes(), now);
   settle();
-  EXPECT_TRUE(listener->accept());
-  EXPECT_FALSE(listener->accept());
+  const tcp::Recorder& late = dial_in();
+  EXPECT_FALSE(late->opened());
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_TRUE(socket = listener->accept());
+    EXPECT_EQ(read(), "early");
+  }
   pass(2s);
-  socket = listener->accept();
-  ASSERT_TRUE(socket);
-  EXPECT_EQ(read(), "early");
+  EXPECT_TRUE(late->opened() && listener->accept());
+}
+
+TEST_F(GuestNetwork, ALongBacklogHasRoomForAsManyHandshakes) {
+  const SocketPointer listener = listen(3000);
+  for (int count = 0; count < 3000; ++count) peers.connect(peer, {{kTheirs, 0}, {kOurs, kPort}}, now);
+  while (const auto packet = peer.next_packet(now)) network.receive(packet->bytes(), now);
+  settle();
+  EXPECT_EQ(listener->queued(), 3000);
+}
+
+TEST_F(GuestNetwork, AWriterThatFindsNoMemoryWaitsAndIsWoken) {
+  const std::string bytes(50 * KiB, 'x');
+  open();
+  bool is_woken = false;
+  Watch watch;
+  watch.on_change = [&](uint32_t events) { is_woken |= (events & POLLOUT) != 0; };
+  socket->changed.add(watch);
+  lacks_large_blocks = true;
+  result = socket->write(bytes);
+  lacks_large_blocks = false;
+  EXPECT_EQ(result, -EAGAIN);
+  settle();
+  EXPECT_FALSE(is_woken || socket->events() != 0U);  // It would spin.
+  pass(1s);
+  EXPECT_TRUE(is_woken);
+  EXPECT_EQ(socket->write(bytes), bytes.size());
 }
 
 TEST_F(GuestNetwork, AConnectionThatIsNeverAcceptedIsReset) {
@@ -243,7 +285,7 @@ TEST_F(GuestNetwork, AWriterThatFindsNoRoomIsWokenAndItsCloseLosesNothing) {
 TEST_F(GuestNetwork, AcknowledgedBytesBeyondASocketsSizeAreReadBeforeAReset) {
   open();
   const std::string unread = fill_a_wide_window();
-  theirs()->abort();
+  peer.abort_all();
   settle();
   EXPECT_EQ(socket->write("x"), -ECONNRESET);
   EXPECT_TRUE(read_all() == unread);

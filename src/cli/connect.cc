@@ -1,4 +1,7 @@
 // keel connect
+#include <poll.h>
+
+#include <csignal>
 #include <future>
 #include <thread>
 
@@ -37,6 +40,18 @@ Result<std::vector<T>> parse_each(const std::vector<std::string>& texts,
   return all;
 }
 
+// The relays' thread must neither wait for a reader nor die for the lack of one. What finds no room is
+// dropped.
+bool takes_a_line(int descriptor) {
+  pollfd stream{descriptor, POLLOUT};
+  return ::poll(&stream, 1, 0) == 1 && stream.revents == POLLOUT;
+}
+
+void notify(const std::string& vm, const std::string& text) {
+  const std::string line = fmt::format("keel: {}: {}\n", vm, printable(text));
+  if (takes_a_line(STDERR_FILENO)) std::fputs(line.c_str(), stderr);
+}
+
 // Relays, on a thread of their own. At its end it resets their connections at both ends.
 class Relays {
  public:
@@ -64,9 +79,7 @@ class Relays {
     options.on_ready = [=, this](const std::vector<Address>& listening) {
       say_ready(vm, forwards, listening, reverses);
     };
-    options.on_notice = [vm](const std::string& line) {
-      fmt::print(stderr, "keel: {}: {}\n", vm, printable(line));
-    };
+    options.on_notice = std::bind_front(notify, vm);
     options.on_end = [this, key, on_end](const Error& error) {
       on_end(error);
       run_soon(thread_.executor(), [this, key] { running_.erase(key); });
@@ -91,7 +104,7 @@ class Relays {
       ready["reverses"].push_back({{"target", network::to_text(target)}, {"dial", to_string(dial)}});
       text += fmt::format("{} reaches {} as {}\n", vm, dial, network::to_text(target));
     }
-    cli_.print(ready, text);
+    if (takes_a_line(STDOUT_FILENO)) cli_.print(ready, text);
   }
 
   const Cli& cli_;
@@ -132,9 +145,7 @@ Result<> serve_all(Relays& relays, ApiClient& api, const std::vector<tunnel::Rev
       for (const tunnel::Reverse& reverse : reverses) {
         if (!goes_by_tunnel(rules, reverse.target)) continue;
         relays.run(word(vm.at("id")) + network::to_text(reverse.target), name, {}, {reverse},
-                   [name](const Error& error) {
-                     fmt::print(stderr, "keel: {}: {}\n", name, printable(error.message));
-                   });
+                   [name](const Error& error) { notify(name, error.message); });
       }
     }
   }
@@ -154,6 +165,7 @@ Result<> connect(const Cli& cli, ApiClient& api, const Options& options) {
   if (!profile) return pass_on(profile);
   reserve_descriptors(kExpectedConnections);
   interrupted();
+  std::signal(SIGPIPE, SIG_IGN);
   Relays relays(cli, *profile, api.tls());
   return options.all ? serve_all(relays, api, *reverses)
                      : serve_one(relays, options.vm, *forwards, *reverses);

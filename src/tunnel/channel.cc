@@ -73,7 +73,8 @@ void Channel::write() {
 }
 
 void Channel::beat() {
-  if (++silent_beats_ * kBeat > patience_) return end({Errc::unavailable, "it has fallen silent"});
+  ++silent_beats_;
+  if (has_fallen_silent()) return end({Errc::unavailable, "it has fallen silent"});
   if (has_spoken_ && !is_writing_) send({Kind::heartbeat});
   timer_.after(kBeat, [this] { beat(); });
 }

@@ -26,6 +26,7 @@ class Channel {
   Channel(std::unique_ptr<TlsStream> stream, Duration patience, Hooks hooks);
 
   void set_patience(Duration patience) { patience_ = patience; }
+  bool has_fallen_silent() const { return silent_beats_ * kBeat > patience_; }
   void send(Frame frame);                      // It takes any amount, so the sender must heed `backlog`.
   size_t backlog() const { return backlog_; }  // The bytes that have not been given to TLS yet.
 

@@ -110,6 +110,7 @@ void Client::welcome(const Result<Welcome>& welcome) {
   if (vm_ && welcome->vm != vm_)
     return failed(host_, {Errc::conflict, "another VM now has the name " + options_.vm});
   vm_ = welcome->vm;
+  hello_.is_old = true;
   phase_ = Phase::open;
   channel_->set_patience(kPatience + 2 * (steady_now() - greeted_at_));
   refusers_.clear();

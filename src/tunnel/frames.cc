@@ -62,6 +62,7 @@ Frame to_frame(const Hello& hello) {
   Json targets = Json::array();
   for (const network::Target& target : hello.uses.targets) targets.push_back(network::to_text(target));
   return {Kind::hello, Bytes(to_text({{"session", to_hex(hello.session)},
+                                      {"old", hello.is_old},
                                       {"attempt", hello.attempt},
                                       {"ports", hello.uses.ports},
                                       {"targets", targets}}))};
@@ -78,6 +79,7 @@ Frame to_frame(const Error& farewell) { return {Kind::farewell, Bytes(to_text(er
 Result<Hello> read_hello(std::string_view body) {
   return read_json(body, "hello", [](const Json& object) {
     Hello hello{from_hex(object.at("session")), number_in(object.at("attempt"), 1, UINT64_MAX)};
+    hello.is_old = object.value("old", false);
     if (hello.session == 0) throw std::invalid_argument("its session is 0");
     if (std::max(object.at("ports").size(), object.at("targets").size()) > network::Rules::kMostRules)
       throw std::invalid_argument("it has more ports or targets than a VM can");

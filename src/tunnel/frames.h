@@ -58,6 +58,7 @@ struct Hello {
   uint64_t session = 0;  // These two are as in TunnelId and Attachment.
   uint64_t attempt = 0;
   network::TunnelUses uses;
+  bool is_old = false;  // A host has welcomed this session before.
 
   bool operator==(const Hello&) const = default;
 };

@@ -30,13 +30,17 @@ class Server::End final : network::TunnelMouth {
         id_{.holder = std::move(holder)},
         channel_(std::move(stream), kPatience,
                  {.on_frame = [this](const Frame& frame) { take(frame); },
-                  .on_end = [this](const Error&) { leave(); }}),
+                  .on_end =
+                      [this](const Error&) {
+                        has_hung_up_ = !channel_.has_fallen_silent();
+                        leave();
+                      }}),
         deadline_(server.executor_) {
     deadline_.after(kPatience, [this] { leave(); });
   }
 
   ~End() {
-    if (phase_ == Phase::open) server_.edge_.close_tunnel(vm_, id_);
+    if (phase_ == Phase::open) server_.edge_.close_tunnel(vm_, id_, has_hung_up_);
   }
 
  private:
@@ -53,7 +57,8 @@ class Server::End final : network::TunnelMouth {
                                     : fail(Errc::invalid, "a tunnel begins with a hello");
     if (!hello) return close(hello.error());
     id_.session = hello->session;
-    const auto guest = server_.edge_.open_tunnel({vm_, id_, hello->attempt, hello->uses}, *this);
+    const auto guest =
+        server_.edge_.open_tunnel({vm_, id_, hello->attempt, hello->uses}, *this, hello->is_old);
     if (!guest) return close(guest.error());
     phase_ = Phase::open;
     deadline_.cancel();
@@ -81,6 +86,7 @@ class Server::End final : network::TunnelMouth {
   const VmId vm_;
   network::TunnelId id_;
   Phase phase_ = Phase::greeting;
+  bool has_hung_up_ = false;
   Channel channel_;
   Timer deadline_;
 };

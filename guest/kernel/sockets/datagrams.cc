@@ -35,6 +35,9 @@ int64_t DatagramSocket::connect(const Address& address) {
     partner_ = found->weak_from_this();
   } else {
     if (const int64_t error = local.port == 0 ? bind(local) : 0) return error;
+    // Programs learn their own address this way. It stays bound to the wildcard.
+    if (local.any && address.ipv4 && address.host >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET)
+      local.host = outside::own_address();
     local.any = false;
     local.ipv4 = address.ipv4;
   }

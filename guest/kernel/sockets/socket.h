@@ -10,6 +10,7 @@
 
 #include "kernel/byte_queue.h"
 #include "kernel/file.h"
+#include "tcp/connection.h"
 
 namespace keel::kernel {
 
@@ -43,6 +44,7 @@ class SocketServer {
   virtual bool has_room() const = 0;         // When this becomes true, call `wake_writer`.
   virtual void note_read(size_t count) = 0;  // The program has read so many more bytes. It must not throw.
   virtual void note_new_option() {}
+  virtual std::optional<tcp::Status> connection_status() const { return std::nullopt; }
   virtual bool has_passed_on_all() { return true; }  // When this becomes true, call `wake_writer`.
 
  protected:
@@ -80,6 +82,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   bool aborts_at_close() const;
   bool listening() const { return backlog_ > 0; }
+  size_t backlog() const { return backlog_; }
+  size_t queued() const { return waiting_.size(); }
   bool connected() const { return remote.has_value(); }
   int take_error() { return std::exchange(error_, 0); }
   // What a receive of no bytes gives: 0, or why there are none.
@@ -93,6 +97,12 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   // TCP has finished: both ends have sent their last, or one has reset the connection.
   bool finished() const { return finished_; }
+  bool has_sent_end() const { return sent_end_; }
+  bool has_got_end() const { return got_end_; }
+  // Of its connection to another machine, while it has one.
+  std::optional<tcp::Status> outside_status() const {
+    return peer_ != nullptr && peer_->server != nullptr ? peer_->server->connection_status() : std::nullopt;
+  }
   // These tell the kernel's own sockets more than TCP would.
   bool peer_closed() const { return connected() && peer_ == nullptr; }
   bool peer_has_finished() const { return read_shut_; }
@@ -108,6 +118,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // their buffer and the `charge` until it closes, or has no more than kFewBytes left to read.
   void send_whole(ByteQueue bytes, std::shared_ptr<void> charge);
   static constexpr size_t kFewBytes = 1024;
+  static constexpr size_t kSurelyHolds = 128 * KiB;  // More comes while fewer bytes than this are unread.
   // Once the other end has read all, gives back the memory that a burst has left it with.
   void shrink_peers_queue() {
     if (peer_has_read_all() && peer_->received_.capacity() > 4 * kFewBytes) peer_->received_.shrink();
@@ -184,6 +195,15 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool writer_failed_ = false;           // That process was cut short while it had this open.
   bool closer_failed_ = false;           // So was the last to close it.
 };
+
+inline int protocol_of(const Socket& socket) {
+  return socket.local.family == AF_UNIX ? 0 : socket.carries_messages() ? IPPROTO_UDP : IPPROTO_TCP;
+}
+
+template <class T>
+std::string bytes_of(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
 
 Socket* find_datagram_socket(uint16_t port);  // For IPv4, at any address.
 

@@ -1,4 +1,4 @@
-// The system calls on sockets.
+// The system calls on sockets, but for those of socket_options.cc.
 #include <arpa/inet.h>
 #include <sys/un.h>
 
@@ -16,11 +16,6 @@ constexpr size_t kPathOffset = offsetof(sockaddr_un, sun_path);
 constexpr size_t kMappedPrefix = 12;  // The bytes of IPv6 before an IPv4 address.
 
 Socket& socket_at(int descriptor) { return file_at<Socket>(descriptor, ENOTSOCK); }
-
-template <class T>
-std::string bytes_of(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
 
 enum class Side : uint8_t { local, remote };
 
@@ -86,10 +81,6 @@ SocketPointer new_socket(int family, int type) {
   return std::make_shared<Socket>(family, type);
 }
 
-int protocol_of(const Socket& socket) {
-  return socket.local.family == AF_UNIX ? 0 : socket.carries_messages() ? IPPROTO_UDP : IPPROTO_TCP;
-}
-
 int64_t sys_socket(int family, int type, int protocol) {
   const SocketPointer socket = new_socket(family, type);
   return protocol == 0 || protocol == protocol_of(*socket) ? add_descriptor(socket, type) : -EPROTONOSUPPORT;
@@ -105,7 +96,11 @@ int64_t sys_socketpair(int family, int type, int, User<std::array<int, 2>> out) 
 
 int64_t sys_bind(int descriptor, uint64_t address, socklen_t size) {
   Socket& socket = socket_at(descriptor);
-  return socket.bind(read_address(socket, address, size, Side::local));
+  const int64_t result = socket.bind(read_address(socket, address, size, Side::local));
+  const auto shares = socket.options.find({SOL_SOCKET, SO_REUSEPORT});
+  const bool would_share =
+      result == -EADDRINUSE && shares != socket.options.end() && shares->second != bytes_of(0);
+  return would_share ? refuse("sharing a port by SO_REUSEPORT", EADDRINUSE) : result;
 }
 
 int64_t sys_listen(int descriptor, int backlog) {
@@ -188,42 +183,13 @@ int64_t sys_getpeername(int descriptor, uint64_t address, User<socklen_t> size) 
   return is_open ? write_address(*socket.remote, address, size) : -ENOTCONN;
 }
 
-// Most options are only remembered. network/link.cc has those that a connection to another machine obeys.
-int64_t sys_setsockopt(int descriptor, int level, int name, uint64_t value, socklen_t size) {
-  Socket& socket = socket_at(descriptor);
-  if (size < sizeof(int) || size > kPageSize) return -EINVAL;
-  socket.options[{level, name}] = readable(value, size);
-  socket.note_new_option();
-  return 0;
-}
-
-std::string option_of(Socket& socket, int level, int name) {
-  if (const auto set = socket.options.find({level, name}); set != socket.options.end()) return set->second;
-  switch (level == SOL_SOCKET ? name : 0) {
-    // clang-format off
-    case SO_ERROR: return bytes_of(socket.take_error());
-    case SO_TYPE: return bytes_of(int{socket.carries_messages() ? SOCK_DGRAM : SOCK_STREAM});
-    case SO_DOMAIN: return bytes_of(socket.local.family);
-    case SO_PROTOCOL: return bytes_of(protocol_of(socket));
-    case SO_ACCEPTCONN: return bytes_of(socket.listening() ? 1 : 0);
-    case SO_SNDBUF: case SO_RCVBUF: return bytes_of(int{256 * KiB});
-    case SO_SNDTIMEO: case SO_RCVTIMEO: return bytes_of(timeval{});
-    case SO_LINGER: return bytes_of(linger{});
-    case SO_PEERCRED: return bytes_of(socket.peers_maker);
-    default: return bytes_of(0);
-      // clang-format on
-  }
-}
-
-int64_t sys_getsockopt(int descriptor, int level, int name, uint64_t out, User<socklen_t> size) {
-  const std::string value = option_of(socket_at(descriptor), level, name).substr(0, size.read());
-  value.copy(writable(out, value.size()).data(), value.size());
-  size.write(value.size());
-  return 0;
-}
-
+// Of the other flags, Linux ignores some, and the rest only tune.
 int64_t send(int descriptor, std::span<const iovec> buffers, int flags, uint64_t to, socklen_t to_size) {
   if ((flags & MSG_OOB) != 0) return refuse("MSG_OOB", EOPNOTSUPP);
+  if ((flags & MSG_FASTOPEN) != 0 && protocol_of(socket_at(descriptor)) == IPPROTO_TCP)
+    return refuse("MSG_FASTOPEN", EOPNOTSUPP);
+  if ((flags & MSG_MORE) != 0 && protocol_of(socket_at(descriptor)) == IPPROTO_UDP)
+    return refuse("MSG_MORE on UDP", EOPNOTSUPP);
   if (auto* socket = dynamic_cast<DatagramSocket*>(&socket_at(descriptor));
       socket != nullptr && to != 0 && to_size != 0) {
     for (const iovec& buffer : buffers) readable(as_word(buffer.iov_base), buffer.iov_len);
@@ -234,7 +200,8 @@ int64_t send(int descriptor, std::span<const iovec> buffers, int flags, uint64_t
 }
 
 int64_t receive(int descriptor, const std::vector<iovec>& buffers, int flags) {
-  if ((flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) return refuse("MSG_OOB", EOPNOTSUPP);
+  if ((flags & MSG_OOB) != 0) return refuse("MSG_OOB", EOPNOTSUPP);
+  if ((flags & MSG_ERRQUEUE) != 0) return refuse("MSG_ERRQUEUE", EOPNOTSUPP);
   Socket& socket = socket_at(descriptor);
   const TransferOptions options{.dont_wait = (flags & MSG_DONTWAIT) != 0};
   if (!socket.carries_messages() &&
@@ -243,7 +210,12 @@ int64_t receive(int descriptor, const std::vector<iovec>& buffers, int flags) {
     return result == -EAGAIN ? wait_for(socket, false, options) : result;
   }
   if ((flags & MSG_PEEK) != 0) {
-    for (const iovec& buffer : buffers) writable(as_word(buffer.iov_base), buffer.iov_len);
+    size_t wanted = 0;
+    for (const iovec& buffer : buffers) wanted += writable(as_word(buffer.iov_base), buffer.iov_len).size();
+    if ((flags & MSG_WAITALL) != 0 && protocol_of(socket) == IPPROTO_TCP && !socket.unread().empty() &&
+        socket.unread().size() < std::min(wanted, Socket::kSurelyHolds) && !socket.peer_has_finished()) {
+      if (const int64_t result = wait_for(socket, false, options); result != -EAGAIN) return result;
+    }
     socket.peeking = true;
     const int64_t result = read_call(socket, buffers, options);
     socket.peeking = false;
@@ -358,8 +330,6 @@ const Calls kCalls{
     {SYS_shutdown, handler<sys_shutdown>},
     {SYS_getsockname, handler<sys_getsockname>},
     {SYS_getpeername, handler<sys_getpeername>},
-    {SYS_setsockopt, handler<sys_setsockopt>},
-    {SYS_getsockopt, handler<sys_getsockopt>},
     {SYS_sendto, handler<sys_sendto>},
     {SYS_recvfrom, handler<sys_recvfrom>},
     {SYS_sendmsg, handler<sys_sendmsg>},

@@ -32,6 +32,16 @@ TEST_P(Sockets, ConnectionsThatEndAtRandomGiveLinuxsResults) {
     EXPECT_EQ(expect_as_on_linux("random-connections", seed), 0);
 }
 
+TEST_P(Sockets, OptionsAndFlagsGiveLinuxsResults) { EXPECT_EQ(expect_as_on_linux("options"), 0); }
+
+TEST_P(Sockets, ThoseThatWouldDoNothingAreRefusedAndNamed) {
+  const std::string console = run_in_vm("lacking-options", 0).console;
+  for (const char* name : {"TCP_ULP", "1 of level 282", "SO_RCVLOWAT", "57 of level 1"})
+    EXPECT_THAT(console, HasSubstr(fmt::format("refused the socket option {}:", name)));
+  EXPECT_THAT(console, HasSubstr("refused MSG_MORE on UDP"));
+  EXPECT_THAT(console, HasSubstr(fmt::format("\"tls\") = {}\n", -ENOPROTOOPT)));
+}
+
 TEST_P(Sockets, NoOtherAddressCanBeReached) {
   const std::string console = run_in_vm("outside", 0).console;
   EXPECT_THAT(console, HasSubstr("refused the address 192.0.2.1, port 443"));

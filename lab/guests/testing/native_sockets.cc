@@ -358,6 +358,65 @@ void event_loop(uint64_t) {
   SHOW(epoll_wait(epoll, &event, 1, 0));
 }
 
+// Gives the client's end and the server's.
+std::array<int, 2> connected_pair() {
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+  socklen_t size = sizeof address;
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int client = socket(AF_INET, SOCK_STREAM, 0);
+  SHOW(bind(listener, generic(address), size) + getsockname(listener, generic(address), &size));
+  SHOW(listen(listener, 1) + connect(client, generic(address), size));
+  return {client, accept(listener, nullptr, nullptr)};
+}
+
+int state_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info.tcpi_state : -1;
+}
+
+void options(uint64_t) {
+  // As AMQP clients do, it reads each and sets it again.
+  const int fresh = socket(AF_INET, SOCK_STREAM, 0);
+  for (const int name : {TCP_CORK, TCP_DEFER_ACCEPT, TCP_MAXSEG, TCP_NODELAY, TCP_QUICKACK, TCP_USER_TIMEOUT,
+                         TCP_WINDOW_CLAMP}) {
+    int value = -1;
+    socklen_t size = sizeof value;
+    SHOW(getsockopt(fresh, IPPROTO_TCP, name, &value, &size));
+    SHOW(value);
+    SHOW(setsockopt(fresh, IPPROTO_TCP, name, &value, size));
+  }
+  std::array<char, 40> bytes{};
+  socklen_t size = bytes.size();
+  SHOW(getsockopt(fresh, IPPROTO_IP, IP_OPTIONS, bytes.data(), &size) + size);  // sshd wants none.
+  SHOW(state_of(fresh));
+
+  const auto [client, server] = connected_pair();
+  SHOW(state_of(client));
+  SHOW(write(client, "pay 1", 5));
+  auto reader =
+      std::async([&bytes, from = server] { return recv(from, bytes.data(), 7, MSG_PEEK | MSG_WAITALL); });
+  rest();
+  SHOW(write(client, "00", 2));
+  SHOW(reader.get());
+  SHOW(shutdown(client, SHUT_WR));
+  SHOW(recv(server, bytes.data(), bytes.size(), MSG_PEEK | MSG_WAITALL));
+  SHOW(state_of(server));
+}
+
+// Only for a VM.
+void lacking_options(uint64_t) {
+  const int client = connected_pair()[0];
+  const int seven = 7;
+  int value = 0;
+  socklen_t size = sizeof value;
+  SHOW(setsockopt(client, IPPROTO_TCP, TCP_ULP, "tls", sizeof "tls"));
+  SHOW(setsockopt(client, SOL_TLS, 1, &seven, sizeof seven));
+  SHOW(setsockopt(client, SOL_SOCKET, SO_RCVLOWAT, &seven, sizeof seven));
+  SHOW(getsockopt(client, SOL_SOCKET, SO_COOKIE, &value, &size));
+  SHOW(send(socket(AF_INET, SOCK_DGRAM, 0), "pay 1", 5, MSG_MORE));
+}
+
 // Only for a VM.
 void outside(uint64_t) {
   sockaddr_in address{AF_INET, htons(443), {inet_addr("192.0.2.1")}, {}};
@@ -371,6 +430,8 @@ const Scenarios kScenarios{{"tcp", tcp},
                            {"socket-files", socket_files},
                            {"random-sockets", random_sockets},
                            {"random-connections", random_connections},
+                           {"options", options},
+                           {"lacking-options", lacking_options},
                            {"outside", outside}};
 
 }  // namespace

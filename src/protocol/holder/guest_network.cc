@@ -34,7 +34,8 @@ network::Device::Hooks GuestNetwork::hooks() {
           .after_commit = [this](OutputCommit::Action action) { output_.after_commit(std::move(action)); },
           .is_leased = [this] { return tenure_.leased(); },
           .is_up = is_up,
-          .look_up = look_up};
+          .look_up = look_up,
+          .hosts = [&context] { return context.ports.network.hosts(); }};
 }
 
 // Nothing of a drill's reaches the world, and a VM that is being imported has no state yet.

@@ -1,6 +1,6 @@
 target_sources(keel_protocol PRIVATE
   address_plan.cc connections.cc device.cc device_inbound.cc device_outbound.cc dns.cc edge.cc filter.cc
-  ipv4.cc names.cc rules.cc)
+  fragments.cc ipv4.cc laps.cc names.cc rules.cc tunnels.cc)
 target_link_libraries(keel_protocol PUBLIC keel_tcp)
 
 keel_test(network_test

@@ -9,7 +9,8 @@ namespace keel {
 KEEL_FIELDS(network::Ends, (1, peer), (2, peer_port), (3, port));
 KEEL_FIELDS(network::Permit, (1, dialled), (2, name), (3, tunnel));
 KEEL_FIELDS(network::Unfinished, (1, ends), (2, name), (3, is_counted), (4, unacknowledged), (5, unread));
-KEEL_FIELDS(network::Traffic, (1, has_exchanged_data), (2, unfinished), (3, unlisted), (4, is_drained));
+KEEL_FIELDS(network::Traffic, (1, has_exchanged_data), (2, unfinished), (3, unlisted), (4, is_drained),
+            (820, excused), (821, excused_unlisted), (822, reports_writes));
 KEEL_FIELDS(network::Connections::Owner, (1, vm), (2, address));
 
 namespace network {
@@ -36,6 +37,14 @@ std::vector<Ends> Connections::all() const {
   all.reserve(table_.size());
   for (const auto& [ends, connection] : table_) all.push_back(ends);
   return all;
+}
+
+std::vector<Ends> Connections::of(const TunnelId& tunnel) const {
+  std::vector<Ends> some;
+  for (const auto& [ends, connection] : table_) {
+    if (connection.permit.tunnel == tunnel) some.push_back(ends);
+  }
+  return some;
 }
 
 ConnectionList Connections::list(Time now) const {
@@ -79,6 +88,11 @@ void Connections::note_data() {
   if (!std::exchange(traffic_.has_exchanged_data, true)) record_traffic();
 }
 
+void Connections::note_write() {
+  traffic_.has_exchanged_data = true;
+  if (!std::exchange(traffic_.reports_writes, true)) record_traffic();
+}
+
 void Connections::note_unfinished(const std::vector<Unfinished>& more) {
   if (more.empty()) return;
   std::vector<Unfinished>& all = traffic_.unfinished;
@@ -93,10 +107,20 @@ void Connections::note_drained() {
   if (traffic_.has_exchanged_data && !std::exchange(traffic_.is_drained, true)) record_traffic();
 }
 
-void Connections::forget_unfinished() {
-  if (std::exchange(traffic_.unfinished, {}).empty()) return;
-  traffic_.unlisted = 0;
+void Connections::excuse_unfinished() {
+  if (traffic_.unfinished.empty()) return;
+  recall_excused();
+  traffic_.excused = std::exchange(traffic_.unfinished, {});
+  traffic_.excused_unlisted = std::exchange(traffic_.unlisted, 0);
   record_traffic();
+}
+
+void Connections::recall_excused() {
+  if (traffic_.excused.empty()) return;
+  traffic_.unlisted += std::exchange(traffic_.excused_unlisted, 0);
+  const std::vector<Unfinished> later = std::exchange(traffic_.unfinished, {});
+  note_unfinished(std::exchange(traffic_.excused, {}));
+  note_unfinished(later);
 }
 
 void Connections::clear_traffic() {

@@ -32,6 +32,9 @@ struct Connection {
   std::optional<Numbers> numbers;
   std::optional<uint32_t> acknowledged;  // By the peer's latest segment.
   bool has_sent_fin = false;
+  // The segment that the guest last repeated, and how often since the peer was last heard.
+  uint32_t repeated = 0;
+  uint32_t unanswered_repeats = 0;
   std::optional<Time> opened_at;
   const HostId* edge = nullptr;  // Where its last packet came in from the hosts' network.
 };
@@ -54,8 +57,12 @@ struct Traffic {
   std::vector<Unfinished> unfinished;  // The latest.
   uint64_t unlisted = 0;               // Earlier ones.
   bool is_drained = false;             // The program has ended, and its kernel has told of every loss.
+  // The same two, from before a restart's SIGTERM. They count again if the program did not end at that.
+  std::vector<Unfinished> excused;
+  uint64_t excused_unlisted = 0;
+  bool reports_writes = false;  // The program's kernel has sent a guest_notes::Wrote, and so sends them all.
 
-  bool is_empty() const { return !has_exchanged_data && unfinished.empty(); }
+  bool is_empty() const { return !has_exchanged_data && unfinished.empty() && excused.empty(); }
   // For a program that has ended.
   bool may_have_lost_bytes() const { return !unfinished.empty() || (has_exchanged_data && !is_drained); }
 };
@@ -76,6 +83,7 @@ class Connections {
 
   size_t size() const { return table_.size(); }
   std::vector<Ends> all() const;
+  std::vector<Ends> of(const TunnelId& tunnel) const;
   ConnectionList list(Time now) const;
   Connection* find(const Ends& ends);
   Connection& open(const Ends& ends, Permit permit, Time now);
@@ -86,9 +94,11 @@ class Connections {
 
   const Traffic& traffic() const { return traffic_; }
   void note_data();
+  void note_write();
   void note_unfinished(const std::vector<Unfinished>& more);
   void note_drained();
-  void forget_unfinished();
+  void excuse_unfinished();
+  void recall_excused();
   void clear_traffic();
 
  private:

@@ -13,13 +13,27 @@ Device::Device(Journal& journal, Holder holder, Filter filter, Hooks hooks)
       hooks_(std::move(hooks)),
       filter_(std::move(filter)),
       names_(journal, filter_, hooks_.look_up),
-      connections_(journal) {
+      connections_(journal),
+      laps_(journal),
+      stand_ins_(journal),
+      tunnels_([this](const TunnelId& id) { return !connections_.of(id).empty(); }) {
   enforce_filter();
+  for (const Ends& ends : connections_.all()) {
+    if (const TunnelId& tunnel = connections_.find(ends)->permit.tunnel) tunnels_.expect(tunnel);
+  }
 }
 
 void Device::set_filter(Filter filter) {
   const Rules before = std::exchange(filter_, std::move(filter)).rules();
+  const bool parts = filter_.rules().empty() && connections_.size() > 0;
   enforce_filter();
+  if (!filter_.rules().empty()) parting_.reset();
+  if (parts) {
+    parting_ = {before};
+    hooks_.after_commit(life_.guard([this] {
+      if (parting_) parting_->ends_at = hooks_.now() + kPartingLasts;
+    }));
+  }
   if (address_to_tell(filter_.rules()) != address_to_tell(before)) tell_guest_to_resume();
   if (filter_.rules() != before) announce();
   finish_step();
@@ -29,8 +43,9 @@ void Device::enforce_filter() {
   names_.drop_unnamed();
   const Connections::Owner owner{holder_.vm, filter_.rules().guest_address()};
   if (connections_.owner() != owner) {
-    // Nothing is sent to the peers, since they may still be talking to the original.
-    for (const Ends& ends : connections_.all()) connections_.find(ends)->numbers.reset();
+    // A copy sends nothing to the peers, since they may still be talking to the original.
+    if (connections_.owner().vm != owner.vm || !filter_.rules().empty())
+      for (const Ends& ends : connections_.all()) connections_.find(ends)->numbers.reset();
     end_connections();
     if (!filter_.rules().empty()) connections_.set_owner(owner);
   }
@@ -39,8 +54,6 @@ void Device::enforce_filter() {
   }
   std::erase_if(invitations_,
                 [this](auto& each) { return !filter_.admits(each.first, each.second.exit.tunnel); });
-  std::erase_if(tunnels_,
-                [this](auto& each) { return !filter_.check_tunnel(each.first.holder, each.second.uses); });
 }
 
 // A connection keeps its address when its name gets another.
@@ -54,6 +67,7 @@ bool Device::allows(const Ends& ends, const Permit& permit) const {
 }
 
 void Device::end_connections() {
+  if (!traffic().is_drained) connections_.recall_excused();  // Nobody can say why the program ended.
   std::vector<Unfinished> unfinished;
   for (const Ends& ends : connections_.all()) {
     unfinished.push_back({ends, connections_.find(ends)->permit.name});
@@ -69,7 +83,7 @@ void Device::reset(const Ends& ends) {
   const Connection& connection = *connections_.find(ends);
   if (connection.numbers) {
     const auto [next, expected] = *connection.numbers;
-    const tcp::Endpoint guest{filter_.rules().guest_address(), ends.port};
+    const tcp::Endpoint guest{connections_.owner().address, ends.port};
     const tcp::Endpoint peer{ends.peer, ends.peer_port};
     hold({connection.permit.tunnel, connection.edge}, {guest, peer, next, expected, tcp::kRst | tcp::kAck});
     for_guest_.add_copy(tcp::Packet({peer, guest, expected, next, tcp::kRst | tcp::kAck}).bytes());
@@ -80,7 +94,17 @@ void Device::reset(const Ends& ends) {
 void Device::tick() {
   const Time now = hooks_.now();
   names_.tick(now);
-  std::erase_if(tunnels_, [&](const auto& each) { return now - each.second.heard_at > kAttachmentLasts; });
+  for (const TunnelId& tunnel : tunnels_.tick(now, hooks_.is_leased())) give_up(tunnel);
+  resume_for_tunnels(now);
+  if (held_bytes_ > 0 && now - held_since_ >= kDelayedAfter) {
+    held_since_ = now;
+    for_guest_.add_copy(guest_notes::bytes_of(guest_notes::Delayed{}));
+  }
+  deliver();
+  if (parting_ && parting_->ends_at && now >= *parting_->ends_at) {
+    parting_.reset();
+    announce();
+  }
   if (!filter_.rules().empty()) announce_if_due();
 }
 
@@ -92,7 +116,18 @@ void Device::announce_if_due() {
 
 void Device::announce() {
   announced_at_ = hooks_.now();
-  hooks_.announce({holder_.vm, holder_.generation, starts_, filter_.rules()});
+  hooks_.announce({holder_.vm, holder_.generation, starts_, parting_ ? parting_->rules : filter_.rules(),
+                   laps_.committed()});
+}
+
+void Device::count_lap(size_t bytes, Time now) {
+  laps_.count(bytes);
+  const bool is_full = laps_.is_full();
+  if (filter_.rules().address == 0 || connections_.size() == 0 || !laps_.end_if_due(now)) return;
+  hooks_.after_commit(life_.guard([this, is_full] {
+    laps_.note_committed();
+    if (is_full) announce();  // Several such laps can pass between two of the usual announcements.
+  }));
 }
 
 void Device::guest_started() {
@@ -115,39 +150,42 @@ void Device::deliver() {
 }
 
 void Device::on(const HostId& edge, const Attachment& attachment) {
-  const TunnelId& id = attachment.tunnel;
-  if (attachment.vm != holder_.vm || !id || !filter_.check_tunnel(id.holder, attachment.uses)) return;
+  if (attachment.vm != holder_.vm || !attachment.tunnel) return;
+  if (attachment.has_hung_up) return tunnels_.note_hang_up(attachment);
+  if (!filter_.check_old_tunnel(attachment.tunnel.holder, attachment.uses)) return;
   const Time now = hooks_.now();
-  const auto known = tunnels_.find(id);
-  if (known != tunnels_.end() && attachment.attempt <= known->second.attempt) {
-    if (attachment.attempt == known->second.attempt) known->second.heard_at = now;
-    return;
-  }
-  if (known == tunnels_.end() && tunnels_.size() >= kMostTunnels) {
-    // That of a command which has ended is the one that has been silent longest.
-    const auto stalest =
-        std::ranges::min_element(tunnels_, {}, [](auto& each) { return each.second.heard_at; });
-    if (now - stalest->second.heard_at < kAnnounceEvery) return;
-    tunnels_.erase(stalest);
-  }
-  const Time attached_at = known == tunnels_.end() ? now : known->second.attached_at;
-  tunnels_[id] = {edge, attachment.attempt, attachment.uses, attached_at, now};
-  // What the guest sent while the tunnel had no host is lost, and it would wait longer and longer to repeat
-  // it.
-  if (resumptions_.take(now)) tell_guest_to_resume();
+  owes_resumption_ |= tunnels_.attach(edge, attachment, now);
+  resume_for_tunnels(now);
   deliver();
 }
 
-Selection* Device::room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes) {
+// What the guest sent while a tunnel had no host is lost, and it would wait longer and longer to repeat it.
+void Device::resume_for_tunnels(Time now) {
+  if (!owes_resumption_ || !resumptions_.take(now)) return;
+  owes_resumption_ = false;
+  tell_guest_to_resume();
+}
+
+// The guest then sends a segment on each of its connections, and those that are no longer known get a reset.
+void Device::give_up(const TunnelId& tunnel) {
+  for (const Ends& ends : connections_.of(tunnel)) {
+    connections_.close(ends);
+    owes_resumption_ = true;
+  }
+}
+
+Selection* Device::room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes, bool is_detour) {
   bytes += kRecordHead + (uncut_.empty() ? kReleaseCharge : 0);
   if (held_bytes_ + bytes > kMostHeldBytes) return nullptr;
   if (tunnel) edge = nullptr;
-  auto parcel = std::ranges::find_if(
-      uncut_, [&](const Parcel& each) { return each.exit.edge == edge && each.exit.tunnel == tunnel; });
+  auto parcel = std::ranges::find_if(uncut_, [&](const Parcel& each) {
+    return each.exit.edge == edge && each.exit.tunnel == tunnel && each.exit.is_detour == is_detour;
+  });
   if (parcel == uncut_.end()) {
-    if (tunnel && !tunnels_.contains(tunnel)) return nullptr;
-    parcel = uncut_.insert(parcel, Parcel{Exit{tunnel, edge}});
+    if (tunnel && tunnels_.edge_of(tunnel) == nullptr) return nullptr;
+    parcel = uncut_.insert(parcel, Parcel{Exit{tunnel, edge, is_detour}});
   }
+  if (held_bytes_ == 0) held_since_ = hooks_.now();
   held_bytes_ += bytes;
   uncut_bytes_ += bytes;
   return &parcel->packets;
@@ -180,6 +218,7 @@ void Device::release() {
   hooks_.after_commit(
       life_.guard([this, parcels = std::move(parcels), bytes = std::exchange(uncut_bytes_, 0)] {
         held_bytes_ -= bytes;
+        held_since_ = hooks_.now();
         // Without a lease a later holder may have opened connections that these packets know nothing of.
         if (!hooks_.is_leased()) return;
         for (const auto& [exit, packets] : parcels) send(exit, packets);
@@ -188,12 +227,10 @@ void Device::release() {
 
 // A reply goes back the way that its connection came, for the sake of firewalls that keep state.
 void Device::send(const Exit& exit, Bytes packets) {
-  const HostId* edge = exit.edge != nullptr && hooks_.is_up(*exit.edge) ? exit.edge : &holder_.host;
-  if (exit.tunnel) {
-    const auto tunnel = tunnels_.find(exit.tunnel);
-    if (tunnel == tunnels_.end()) return;
-    edge = &tunnel->second.edge;
-  }
+  const HostId* edge =
+      exit.edge != nullptr && (exit.is_detour || hooks_.is_up(*exit.edge)) ? exit.edge : &holder_.host;
+  if (exit.tunnel) edge = tunnels_.edge_of(exit.tunnel);
+  if (edge == nullptr) return;
   hooks_.send(*edge, {holder_.vm, holder_.generation, exit.tunnel, std::move(packets)});
 }
 

@@ -7,8 +7,11 @@
 
 #include "protocol/network/connections.h"
 #include "protocol/network/guest_notes.h"
+#include "protocol/network/laps.h"
 #include "protocol/network/names.h"
 #include "protocol/network/selection.h"
+#include "protocol/network/stand_ins.h"
+#include "protocol/network/tunnels.h"
 
 namespace keel::network {
 
@@ -19,10 +22,10 @@ class Device {
   static constexpr size_t kMostHeldBytes = 16 * MiB;
   // What each release counts besides its packets, so that there are never more than 2,048 of them.
   static constexpr size_t kReleaseCharge = 8 * KiB;
-  static constexpr size_t kMostTunnels = 64;
   static constexpr size_t kMostInvitations = 2 * Rations::kOpeningsAtOnce;
 
-  static constexpr Duration kAttachmentLasts = 5 * kAnnounceEvery;
+  static constexpr Duration kDelayedAfter = 500ms;  // See guest_notes::Delayed.
+  static constexpr Duration kPartingLasts = 250ms;  // After its commit.
 
   // None of these may call the device, but for the actions and answers that they are given.
   struct Hooks {
@@ -35,6 +38,7 @@ class Device {
     std::function<bool()> is_leased;
     std::function<bool(const HostId&)> is_up;
     Names::LookUp look_up;
+    std::function<std::vector<HostId>()> hosts = [] { return std::vector<HostId>(); };
   };
 
   struct Holder {
@@ -59,8 +63,8 @@ class Device {
   void on(const HostId& edge, const Attachment& attachment);
   void on(const HostId& edge, const Inbound& inbound);
 
-  // Takes an epoch's batch, before its checkpoint is cut. Says whether the guest sent data that it may not
-  // have sent before.
+  // Takes an epoch's batch, before its checkpoint is cut. Says whether the program may have written to a
+  // connection in that epoch.
   bool take(const Bytes& batch);
   // Once that checkpoint has been cut, and no sooner: has its packets sent when it commits.
   void release();
@@ -70,7 +74,8 @@ class Device {
   void end_connections();
   size_t open_connections() const { return connections_.size(); }
   const Traffic& traffic() const { return connections_.traffic(); }  // Since `clear_traffic`.
-  void forget_unfinished() { connections_.forget_unfinished(); }
+  // At a restart's SIGTERM. It is taken back if the guest's kernel says that the program had ended by then.
+  void forget_unfinished() { connections_.excuse_unfinished(); }
   void clear_traffic() { connections_.clear_traffic(); }
 
   void check() const;  // Asserts its invariants, between steps.
@@ -87,6 +92,7 @@ class Device {
   struct Exit {
     TunnelId tunnel;
     const HostId* edge = nullptr;
+    bool is_detour = false;  // That edge is tried even if this host does not hear it.
 
     bool operator==(const Exit&) const = default;
   };
@@ -96,12 +102,10 @@ class Device {
     Selection packets;
   };
 
-  struct Tunnel {
-    HostId edge;
-    uint64_t attempt = 0;
-    TunnelUses uses;
-    Time attached_at;
-    Time heard_at;
+  // The last rule has gone. Edges are told only once the resets have passed them.
+  struct Parting {
+    Rules rules;
+    std::optional<Time> ends_at;
   };
 
   // A SYN that the guest has been given, and so may answer.
@@ -115,10 +119,13 @@ class Device {
   bool allows(const Ends& ends, const Permit& permit) const;
   void reset(const Ends& ends);
   void announce();
+  void count_lap(size_t bytes, Time now);
   void tell_guest_to_resume();
+  void resume_for_tunnels(Time now);
+  void give_up(const TunnelId& tunnel);
   void deliver();
   void finish_step();
-  Selection* room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes);
+  Selection* room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes, bool is_detour = false);
   void hold(const Exit& exit, const tcp::Segment& segment);
   void send(const Exit& exit, Bytes packets);
 
@@ -130,6 +137,7 @@ class Device {
   bool take_segment(const Bytes& batch, std::string_view packet, const tcp::Segment& segment);
   Connection* dial(const Ends& ends, const tcp::Segment& segment);
   Connection* answer(const Ends& ends, const tcp::Segment& segment);
+  const HostId* detour_for(Connection& connection, const tcp::Segment& segment);
   const TunnelId* tunnel_for(const Target& target) const;
   void refuse(const tcp::Segment& segment);
   Unfinished read_loss(const guest_notes::Lost& note);
@@ -141,7 +149,9 @@ class Device {
   Filter filter_;
   Names names_;
   Connections connections_;
-  std::map<TunnelId, Tunnel> tunnels_;
+  Laps laps_;
+  StandIns stand_ins_;
+  Tunnels tunnels_;
   std::set<HostId> edges_;  // Those that packets have come from. None is removed, since others point here.
   std::map<Ends, Invitation> invitations_;
   std::deque<std::pair<Ends, uint64_t>> invited_;  // The oldest first, with their serials.
@@ -150,9 +160,12 @@ class Device {
   Rations inbound_;
   Rations outbound_;
   Ration<1000, 2048> resets_;  // To peers that have no connection.
-  Ration<10, kMostTunnels> resumptions_;
+  Ration<10, 64> resumptions_;
   Ration<1000, 1000> lookups_;
 
+  std::optional<Parting> parting_;
+  bool owes_resumption_ = false;
+  Time held_since_;  // With no commit, and no word of that to the guest.
   bool is_running_ = false;
   bool awaits_cut_ = false;  // Between `take` and `release`.
   uint64_t starts_ = 0;

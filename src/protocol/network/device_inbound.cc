@@ -4,7 +4,11 @@
 namespace keel::network {
 
 void Device::on(const HostId& edge, const Inbound& inbound) {
-  if (inbound.vm != holder_.vm || (inbound.tunnel && !tunnels_.contains(inbound.tunnel))) return;
+  if (inbound.vm != holder_.vm || (inbound.tunnel && tunnels_.edge_of(inbound.tunnel) == nullptr)) return;
+  // They may have waited at an edge that was frozen, or on the way from one that was cut off.
+  if (inbound.lap != kUnknownLap && inbound.lap < laps_.committed() &&
+      !is_recent(inbound.lap, laps_.committed()))
+    return;
   const Exit from{inbound.tunnel, inbound.tunnel ? nullptr : &*edges_.insert(edge).first};
   const Time now = hooks_.now();
   for (std::string_view rest = inbound.packets.view(); const auto packet = take_record(rest);) {
@@ -14,6 +18,7 @@ void Device::on(const HostId& edge, const Inbound& inbound) {
     if (arrival->opens()) invite(arrival->ends, from);
     // The guest may acknowledge it in any later checkpoint, so this is recorded first.
     if (arrival->segment && !arrival->segment->payload.empty()) connections_.note_data();
+    laps_.count(packet->size());
     for_guest_.add(inbound.packets, *packet);
   }
   finish_step();
@@ -24,7 +29,7 @@ bool Device::lets_in(const Arrival& arrival, const Exit& from, Time now) {
     const Permit& permit = connection->permit;
     // No tunnel can speak on another's connection, or on one of the hosts' network.
     if (permit.tunnel != from.tunnel || (arrival.opens() && permit.dialled)) return false;
-    if (arrival.segment) connection->edge = from.edge;
+    if (arrival.segment) std::tie(connection->edge, connection->unanswered_repeats) = std::pair(from.edge, 0);
     if (arrival.segment && arrival.segment->has(tcp::kAck))
       connection->acknowledged = arrival.segment->acknowledgment;
     return is_running_;

@@ -28,10 +28,15 @@ bool Device::take(const Bytes& batch) {
     if (const std::optional<tcp::Segment> segment = read_departure(*record)) {
       if (outbound_.allow(now, segment->destination.address, segment->opens(), record->size()))
         has_new_data |= take_segment(batch, *record, *segment);
+    } else if (guest_notes::read<guest_notes::Wrote>(*record)) {
+      connections_.note_write();
+      has_new_data = true;
     } else if (const auto ended = guest_notes::read<guest_notes::Ended>(*record)) {
       connections_.close({ended->peer, ended->peer_port, ended->port});
     } else if (const auto lost = guest_notes::read<guest_notes::Lost>(*record)) {
       unfinished.push_back(read_loss(*lost));
+    } else if (guest_notes::read<guest_notes::Unasked>(*record)) {
+      connections_.recall_excused();
     } else if (guest_notes::read<guest_notes::Drained>(*record)) {
       if (has_new_data) connections_.note_data();
       take_drained();
@@ -41,6 +46,7 @@ bool Device::take(const Bytes& batch) {
   }
   if (has_new_data) connections_.note_data();
   connections_.note_unfinished(unfinished);
+  if (!batch.empty()) count_lap(batch.size(), now);
   deliver();
   return has_new_data;
 }
@@ -57,7 +63,10 @@ bool Device::take_segment(const Bytes& batch, std::string_view packet, const tcp
   if (connection == nullptr) return false;
   if (Selection* room = room_for(connection->permit.tunnel, connection->edge, packet.size()))
     room->add(batch, packet);
-  return note_numbers(*connection, segment);
+  if (const HostId* detour = detour_for(*connection, segment)) {
+    if (Selection* room = room_for({}, detour, packet.size(), true)) room->add(batch, packet);
+  }
+  return note_numbers(*connection, segment) && !(connection->permit.dialled && traffic().reports_writes);
 }
 
 // Every SYN is judged, so an entry that a guest never ends is no way around the rules.
@@ -75,9 +84,14 @@ Connection* Device::dial(const Ends& ends, const tcp::Segment& segment) {
     return fails(refusal_, "no rule allows that");
   if (known == nullptr && connections_.size() >= Connections::kMost)
     return fails(dial_trouble_, "it has too many connections");
-  if (known != nullptr && (!known->permit.tunnel || tunnels_.contains(known->permit.tunnel))) return known;
+  if (known != nullptr && (!known->permit.tunnel || tunnels_.edge_of(known->permit.tunnel) != nullptr))
+    return known;
   Permit permit{.dialled = true, .name = rule->target.name};
   if (filter_.rules().goes_by_tunnel(*rule)) {
+    const std::string& name = rule->target.name;
+    if (const std::string first = name.empty() ? "" : stand_ins_.claim(name); first != name)
+      return fails(dial_trouble_,
+                   fmt::format("that has stood for {} too. Give {} another name", first, name));
     const TunnelId* tunnel = tunnel_for(rule->target);
     if (tunnel == nullptr) {
       // The tunnel may be between two hosts, so the guest is left to try again.
@@ -93,14 +107,30 @@ Connection* Device::dial(const Ends& ends, const tcp::Segment& segment) {
   return &connections_.open(ends, std::move(permit), hooks_.now());
 }
 
-// The newest, since a command that has been started again replaces the one before.
+// The host by which a connection leaves may have lost its uplink, and a peer that only answers would never
+// show another way. So a segment that keeps being repeated also goes by each of the other hosts in turn.
+const HostId* Device::detour_for(Connection& connection, const tcp::Segment& segment) {
+  constexpr uint32_t kRepeatsBeforeDetours = 2;
+  if (connection.permit.tunnel || segment.length() == 0 || !connection.numbers ||
+      is_after(segment.sequence + segment.length(), connection.numbers->next))
+    return nullptr;
+  if (connection.unanswered_repeats > 0 && is_after(segment.sequence, connection.repeated)) return nullptr;
+  connection.repeated = segment.sequence;
+  if (++connection.unanswered_repeats <= kRepeatsBeforeDetours) return nullptr;
+  const HostId& usual =
+      connection.edge != nullptr && hooks_.is_up(*connection.edge) ? *connection.edge : holder_.host;
+  std::vector<HostId> others = hooks_.hosts();
+  std::erase_if(others, [&](const HostId& host) { return host == usual || host == holder_.host; });
+  if (usual != holder_.host) others.insert(others.begin(), holder_.host);
+  if (others.empty()) return nullptr;
+  return &*edges_.insert(others[(connection.unanswered_repeats - kRepeatsBeforeDetours - 1) % others.size()])
+               .first;
+}
+
 const TunnelId* Device::tunnel_for(const Target& target) const {
-  const std::pair<const TunnelId, Tunnel>* newest = nullptr;
-  for (const auto& each : tunnels_) {
-    const bool is_newer = newest == nullptr || each.second.attached_at > newest->second.attached_at;
-    if (is_newer && std::ranges::count(each.second.uses.targets, target) > 0) newest = &each;
-  }
-  return newest == nullptr ? nullptr : &newest->first;
+  return tunnels_.newest([&](const TunnelId& id, const TunnelUses& uses) {
+    return std::ranges::count(uses.targets, target) > 0 && filter_.may_answer_for(id.holder, target);
+  });
 }
 
 // For a segment of no connection, which may only answer a peer's SYN.
@@ -137,11 +167,14 @@ Unfinished Device::read_loss(const guest_notes::Lost& note) {
 void Device::take_drained() {
   for (const Ends& ends : connections_.all()) connections_.close(ends);
   connections_.note_drained();
+  stand_ins_.clear();
   guest_stopped();
 }
 
 void Device::take_lookup(const guest_notes::Lookup& note, std::string_view message, Time now) {
   if (!lookups_.take(now)) return;
+  if (const auto query = dns::parse_query(message); query && filter_.way_to(query->name) == Way::tunnel)
+    stand_ins_.claim(query->name);
   names_.ask(message, now, [this, note](const std::string& response) {
     for_guest_.add_copy(std::string(guest_notes::bytes_of(note)) + response);
     deliver();

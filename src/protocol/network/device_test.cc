@@ -71,7 +71,11 @@ class NetworkDevice : public testing::Test {
         .announce = [this](Announcement each) { announced_.push_back(std::move(each)); },
         .is_leased = [this] { return is_leased_; },
         .is_up = [this](const HostId& host) { return host != down_; },
-        .look_up = [this](const std::string&, const auto& done) { done(std::vector{bank_address_}); }};
+        .look_up = [this](const std::string&, const auto& done) { done(std::vector{bank_address_}); },
+        .hosts =
+            [] {
+              return std::vector{kFar, kNear, kSelf};
+            }};
     ++generation_.value;
     holder_.emplace(std::move(journal), Device::Holder{vm_, generation_, kSelf}, Filter(rules_, 0, {}),
                     hooks);
@@ -176,9 +180,13 @@ TEST_F(NetworkDevice, HeldPacketsAreBoundedInBytesAndInReleases) {
   for (int epoch = 0; epoch < 5000; ++epoch) holder_->take_epoch(batch({packet(kListener, kClient, kAck)}));
   EXPECT_LE(holder_->held_actions(), 2048);
   holder_->commit();
-  holder_->take_epoch(bulk);
+  Records stream;
+  for (uint32_t count = 1; count <= 16; ++count)
+    stream.push_back(packet(kListener, kClient, kAck, std::string(60'000, 'x'), count * 60'000));
+  const Bytes fresh = batch(stream);
+  holder_->take_epoch(fresh);
   holder_->commit();
-  EXPECT_EQ(last_sent_.data(), bulk.data()) << "a batch that passes whole is not copied";
+  EXPECT_EQ(last_sent_.data(), fresh.data()) << "a batch that passes whole is not copied";
 }
 
 TEST_F(NetworkDevice, ConnectionsOutliveAFailoverThoughTheirNameHasMoved) {
@@ -364,6 +372,60 @@ TEST_F(NetworkDevice, OnlyTheKernelsLastWordShowsThatNothingWasLost) {
   EXPECT_FALSE(device().traffic().may_have_lost_bytes());
 }
 
+TEST_F(NetworkDevice, LossesBeforeASigtermCountOnlyIfTheProgramNeverGotIt) {
+  for (const bool was_asked : {true, false}) {
+    dial(kBank);
+    emit({packet(kDialler, kBank, kAck, "pay"), lost(kDialler, kBank, 3, 0), ended(kDialler, kBank)});
+    device().forget_unfinished();
+    emit({});
+    fail_over();
+    if (!was_asked) emit({std::string(guest_notes::bytes_of(guest_notes::Unasked{}))});
+    emit({std::string(guest_notes::bytes_of(guest_notes::Drained{}))});
+    device().end_connections();
+    EXPECT_THAT(device().traffic().unfinished, SizeIs(was_asked ? 0 : 1));
+    device().clear_traffic();
+  }
+}
+
+TEST_F(NetworkDevice, APacketIsTooOldLongBeforeItsNumbersComeRoundWhicheverWayTheBytesGo) {
+  const std::string bytes(60'000, 'x');
+  const auto lap = [this] { return announced_.back().lap; };
+  accept_client();
+  for (const bool is_inbound : {true, false}) {
+    const uint64_t first = lap();
+    const Inbound kept{vm_, {}, batch({packet(kClient, kListener, kAck, "pay")}), first};
+    const Bytes in = batch(Records(is_inbound ? 100 : 1, packet(kClient, kListener, kAck, bytes)));
+    const Bytes out = batch(Records(is_inbound ? 1 : 100, packet(kListener, kClient, kAck, bytes)));
+    size_t moved = 0;
+    for (device().on(kFar, kept); !delivered().empty(); device().on(kFar, kept)) {
+      ASSERT_LT(moved += in.size() + out.size(), GiB + GiB / 4);
+      now_ += 10ms;
+      device().on(kNear, Inbound{vm_, {}, in, lap()});
+      holder_->take_epoch(out);
+      holder_->commit();
+      sent_.clear();
+      ASSERT_FALSE(delivered().empty());
+    }
+    fail_over();
+    EXPECT_FALSE(is_recent(first, lap()));
+  }
+}
+
+TEST_F(NetworkDevice, NoLapEndsWithoutACommit) {
+  accept_client();
+  now_ += 1min;
+  device().tick();
+  const uint64_t lap = announced_.back().lap;
+  for (int repeats = 0; repeats < 9; ++repeats, now_ += 1min) {
+    holder_->take_epoch(batch({packet(kListener, kClient, kAck, "again")}));
+    device().tick();
+    EXPECT_EQ(announced_.back().lap, lap);
+  }
+  holder_->commit();
+  device().tick();
+  EXPECT_EQ(announced_.back().lap, lap + 1);
+}
+
 TEST_F(NetworkDevice, TheTableAndTheListAreBounded) {
   for (uint16_t port = 1; port <= Connections::kMost; ++port, now_ += 1ms)
     holder_->take_epoch(batch({packet({kGuest, port}, kBank, kSyn)}));
@@ -375,7 +437,7 @@ TEST_F(NetworkDevice, TheTableAndTheListAreBounded) {
   device().end_connections();
   EXPECT_THAT(device().traffic().unfinished, SizeIs(Traffic::kMostListed));
   EXPECT_EQ(device().traffic().unlisted, Connections::kMost - Traffic::kMostListed);
-  EXPECT_THAT(holder_->journal().state().extensions, SizeIs(2));
+  EXPECT_THAT(holder_->journal().state().extensions, SizeIs(3));  // Its owner, its traffic and its laps.
 }
 
 TEST_F(NetworkDevice, FloodsAreRationedBothWaysAndWriteNothing) {
@@ -420,6 +482,127 @@ TEST_F(NetworkDevice, ATunnelKeepsItsConnectionsFromHostToHostAndThroughAFailove
   EXPECT_THAT(emit({reply}), ElementsAre(Pair("far/7", reply)));
 }
 
+TEST_F(NetworkDevice, ATunnelThatStaysAwayLosesItsConnections) {
+  struct Row {
+    std::optional<uint64_t> hung_up;  // Which attempt.
+    bool fails_over;
+    Duration lasts;
+  };
+  for (const Row& row : {Row{2, false, Tunnels::kWaitAfterHangUp},
+                         {2, true, Tunnels::kWaitAfterHangUp},
+                         {1, false, Tunnels::kWaitAfterSilence},
+                         {{}, true, Tunnels::kWaitAfterSilence}}) {
+    attach(kTunnel, kNear, 2);
+    dial(kQueue);
+    if (row.fails_over) fail_over();
+    if (row.hung_up) device().on(kNear, Attachment{vm_, kTunnel, *row.hung_up, {}, true});
+    is_leased_ = false;  // No tunnel could return.
+    for (int count = 0; count < 1000; ++count, now_ += 1s) device().tick();
+    is_leased_ = true;
+    delivered();
+    const Time start = now_;
+    for (; device().open_connections() > 0 && now_ - start < 1h; now_ += 1s) device().tick();
+    EXPECT_EQ(now_ - start, row.lasts);
+    EXPECT_THAT(delivered(), ElementsAre(resumed()));
+    expect_refused(packet(kDialler, kQueue, kAck));
+  }
+}
+
+TEST_F(NetworkDevice, ButNotOneThatHangsUpAndDialsAgain) {
+  attach(kTunnel, kNear);
+  dial(kQueue);
+  device().on(kNear, Attachment{vm_, kTunnel, 1, {}, true});
+  for (int count = 0; count < 1000; ++count, now_ += 1s) {
+    attach(kTunnel, kFar, 2);
+    device().on(kNear, Attachment{vm_, kTunnel, 1, {}, true});
+    device().tick();
+  }
+  EXPECT_THAT(emit({packet(kDialler, kQueue, kAck)}), ElementsAre(Pair("far/7", testing::_)));
+}
+
+TEST_F(NetworkDevice, EveryTunnelThatAnEdgeHasWelcomedIsServedWhileItHasAUse) {
+  rules_.connect.clear();
+  device().set_filter(Filter(rules_, 0, {}));
+  for (uint64_t session = 1; session <= 200; ++session) {
+    const TunnelId tunnel{session, "operator:ann"};
+    attach(tunnel, kNear);
+    EXPECT_THAT(receive({packet({tunnel.source(), 1}, kListener, kSyn)}, kNear, tunnel), SizeIs(1));
+  }
+}
+
+TEST_F(NetworkDevice, WhenTheLastRuleGoesEdgesHearOfThatOnlyAfterTheResets) {
+  accept_client();
+  device().set_filter({});
+  now_ += 1min;
+  device().tick();
+  device().announce_if_due();
+  EXPECT_THAT(emit({}), ElementsAre(Pair("near", packet(kListener, kClient, kRst | kAck, "", 1000, 2000))));
+  EXPECT_EQ(announced_.back().rules, rules_);
+  now_ += Device::kPartingLasts;
+  device().tick();
+  EXPECT_EQ(announced_.back().rules, Rules{});
+}
+
+TEST_F(NetworkDevice, ASegmentThatGetsNoAnswerIsAlsoTriedByEachOtherHost) {
+  accept_client();
+  receive({packet(kClient, kListener, kAck)});
+  const Records segments{packet(kListener, kClient, kAck, "pay", 1000),
+                         packet(kListener, kClient, kAck, "pay", 1003)};
+  const auto exits = [&] {
+    std::string all;
+    for (const auto& [exit, packet] : emit(segments)) all += exit + " ";
+    return all;
+  };
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(exits(), "near near ");
+  EXPECT_EQ(exits(), "near near self ");
+  EXPECT_EQ(exits(), "near near far ");
+  receive({packet(kClient, kListener, kAck)}, kFar);
+  EXPECT_EQ(exits(), "far far ");
+}
+
+TEST_F(NetworkDevice, AKernelThatReportsWritesDatesItsPaymentsByThose) {
+  const std::string wrote(guest_notes::bytes_of(guest_notes::Wrote{}));
+  dial(kBank);
+  EXPECT_TRUE(holder_->take_epoch(batch({packet(kDialler, kBank, kAck, "old", 1000)})));
+  EXPECT_TRUE(holder_->take_epoch(batch({wrote})));
+  holder_->commit();
+  fail_over();
+  EXPECT_FALSE(holder_->take_epoch(batch({packet(kDialler, kBank, kAck, "new", 1003)})));
+  device().clear_traffic();  // The next program's kernel has yet to say so.
+  EXPECT_TRUE(holder_->take_epoch(batch({packet(kDialler, kBank, kAck, "old", 1006)})));
+}
+
+TEST_F(NetworkDevice, AGuestIsToldWhileItsPacketsWaitLongForTheirCommit) {
+  const std::string delayed(guest_notes::bytes_of(guest_notes::Delayed{}));
+  holder_->take_epoch(batch({packet(kDialler, kBank, kSyn)}));
+  for (int count = 0; count < 4; ++count) {
+    if (count == 2) holder_->commit();
+    now_ += Device::kDelayedAfter;
+    device().tick();
+  }
+  EXPECT_THAT(delivered(), ElementsAre(delayed, delayed));
+}
+
+TEST_F(NetworkDevice, AnAddressThatTheProgramKnowsNeverLeadsToAnotherName) {
+  std::map<Ipv4, std::string> names;
+  std::string second;
+  do second = fmt::format("bank{}.example", names.size());
+  while (names.emplace(stand_in_for(second), second).second);
+  const tcp::Endpoint bank{stand_in_for(second), 443};
+  const auto lead_to = [&](const std::string& name) {
+    rules_ = rules({}, {name + ":443:via=tunnel"});
+    fail_over();
+    device().on(kNear, Attachment{vm_, kTunnel, 1, {{}, {rules_.connect[0].target}}});
+  };
+  lead_to(names[bank.address]);
+  emit({std::string(guest_notes::bytes_of(guest_notes::Lookup{})) + dns_query(names[bank.address])});
+  lead_to(second);
+  expect_refused(packet(kDialler, bank, kSyn));
+  EXPECT_THAT(device().trouble(), HasSubstr(names[bank.address]));
+  emit({std::string(guest_notes::bytes_of(guest_notes::Drained{}))});
+  dial(bank);
+}
+
 TEST_F(NetworkDevice, NobodyElseCanSpeakOnATunnelsConnection) {
   attach(kTunnel, kNear);
   dial(kQueue);
@@ -448,7 +631,7 @@ TEST_F(NetworkDevice, ADialWaitsForATunnelAndTakesTheNewest) {
   EXPECT_EQ(device().trouble(), "");
 
   // That command has died.
-  now_ += Device::kAttachmentLasts + 1ms;
+  now_ += Tunnels::kAttachmentLasts + 1ms;
   attach({9, "operator:ann"}, kFar);
   device().tick();
   EXPECT_THAT(emit({syn}), ElementsAre(Pair("far/9", syn)));
@@ -461,7 +644,7 @@ TEST_F(NetworkDevice, AnnouncesItselfAgainAndAgainWhileItHasRulesAndALease) {
     device().tick();
   }
   EXPECT_THAT(announced_,
-              testing::AllOf(SizeIs(4), testing::Each(testing::FieldsAre(vm_, generation_, 1, rules_))));
+              testing::AllOf(SizeIs(4), testing::Each(testing::FieldsAre(vm_, generation_, 1, rules_, 1))));
   attach(kTunnel, kNear);
   now_ += kAnnounceToTunnelsEvery;
   device().tick();

@@ -20,6 +20,7 @@ void Edge::tick() {
       return std::min(silence, now - each.opened_at) > kTunnelsLeaveAfter ? unheard() : Result<>();
     });
     if (silence > kForgetAfter) release_address(id, vm);
+    while (!vm.hung_up.empty() && now - vm.hung_up.front().first > kHangUpIsToldFor) vm.hung_up.pop_front();
     trim(vm);
     next = silence > kForgetAfter ? vms_.erase(next) : std::next(next);
   }
@@ -33,12 +34,16 @@ void Edge::on(const HostId& primary, const Announcement& announcement) {
   vm.primary = primary;
   vm.generation = announcement.generation;
   vm.starts = announcement.starts;
+  vm.lap = announcement.lap;
   vm.announced_at = hooks_.now();
+  trim(vm);
   set_rules(announcement.vm, vm, announcement.rules);
   for (const auto& [id, tunnel] : vm.tunnels) hooks_.attach(primary, tunnel.attachment);
-  if (std::is_eq(order) || vm.starts == 0) return;
+  if (std::is_eq(order)) return;
+  for (const auto& [since, attachment] : vm.hung_up) hooks_.attach(primary, attachment);
+  if (vm.starts == 0) return;
   // They stay kept, since this primary may fail before it has committed them.
-  for (const Bytes& packets : vm.kept) hooks_.send(primary, {announcement.vm, {}, packets});
+  for (const auto& [packets, lap] : vm.kept) hooks_.send(primary, {announcement.vm, {}, packets, lap});
   for (const auto& [id, tunnel] : vm.tunnels) tunnel.mouth->resume();
 }
 
@@ -55,7 +60,7 @@ void Edge::set_rules(VmId id, Vm& vm, const Rules& rules) {
   if (rules == vm.filter.rules()) return;
   vm.filter = Filter(rules, 0, {});  // The primary knows the rest, and looks again.
   close_tunnels(vm, [&](const Tunnel& each) {
-    return vm.filter.check_tunnel(each.attachment.tunnel.holder, each.attachment.uses);
+    return vm.filter.check_old_tunnel(each.attachment.tunnel.holder, each.attachment.uses);
   });
 }
 
@@ -91,7 +96,12 @@ void Edge::from_network(std::string_view packets) {
     if (!batch.empty()) forward(id, Bytes(std::string(batch)));
     batch.clear();
   };
-  while (const auto packet = take_record(packets)) {
+  while (std::optional<std::string_view> packet = take_record(packets)) {
+    std::optional<std::string> whole;
+    if (const std::optional<Ipv4> to = Fragments::destination_of(*packet); to && addresses_.contains(*to)) {
+      if (!(whole = fragments_.add(*packet, now))) continue;
+      packet = *whole;
+    }
     const std::optional<Arrival> arrival = read_arrival(*packet);
     const auto owner = arrival ? addresses_.find(arrival->to) : addresses_.end();
     if (owner == addresses_.end() || !lets_in(vms_.at(owner->second), *arrival, {}, packet->size(), now))
@@ -105,16 +115,20 @@ void Edge::from_network(std::string_view packets) {
 
 void Edge::forward(VmId id, const Bytes& packets) {
   Vm& vm = vms_.at(id);
-  vm.kept.push_back(packets);
+  vm.kept.push_back({packets, vm.lap});
   vm.kept_bytes += packets.size() + kBatchCharge;
   trim(vm);
-  hooks_.send(vm.primary, {id, {}, packets});
+  hooks_.send(vm.primary, {id, {}, packets, vm.lap});
 }
 
 // Shares are equal, so that no VM's packets push out another's.
 void Edge::trim(Vm& vm) const {
   const size_t share = std::min(kMostKeptBytes, kMostKeptInAll / std::max<size_t>(addresses_.size(), 1));
-  for (; vm.kept_bytes > share; vm.kept.pop_front()) vm.kept_bytes -= vm.kept.front().size() + kBatchCharge;
+  for (; !vm.kept.empty(); vm.kept.pop_front()) {
+    const Kept& oldest = vm.kept.front();
+    if (vm.kept_bytes <= share && is_recent(oldest.lap, vm.lap)) return;
+    vm.kept_bytes -= oldest.packets.size() + kBatchCharge;
+  }
 }
 
 size_t Edge::kept_bytes() const {
@@ -123,7 +137,7 @@ size_t Edge::kept_bytes() const {
   return bytes;
 }
 
-Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth) {
+Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth, bool is_old) {
   KEEL_ASSERT(attachment.tunnel);
   const auto found = vms_.find(attachment.vm);
   if (found == vms_.end() || hooks_.now() - found->second.announced_at > kTunnelsRefusedAfter)
@@ -135,8 +149,10 @@ Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth)
                 "the VM may not use its rules. Unless a copy has replaced it, that takes "
                 "`keel vm accept --calls` after an import, a restore or a recovery");
   }
-  if (const Result<> allowed = vm.filter.check_tunnel(attachment.tunnel.holder, attachment.uses); !allowed)
-    return pass_on(allowed);
+  const std::string& holder = attachment.tunnel.holder;
+  const Result<> allowed = is_old ? vm.filter.check_old_tunnel(holder, attachment.uses)
+                                  : vm.filter.check_tunnel(holder, attachment.uses);
+  if (!allowed) return pass_on(allowed);
   close_tunnels(vm, [&](const Tunnel& each) -> Result<> {
     if (each.attachment.tunnel != attachment.tunnel || each.attachment.attempt >= attachment.attempt)
       return {};
@@ -144,8 +160,10 @@ Result<Ipv4> Edge::open_tunnel(const Attachment& attachment, TunnelMouth& mouth)
   });
   if (vm.tunnels.contains(attachment.tunnel))
     return fail(Errc::unavailable, "the tunnel has been dialled again");
-  if (vm.tunnels.size() >= kMostTunnels)
-    return fail(Errc::busy, "a VM may have {} tunnels at most", kMostTunnels);
+  const size_t count =
+      std::ranges::count(vm.tunnels, holder, [](auto& each) -> auto& { return each.first.holder; });
+  if (count >= (is_old ? kMostOldTunnels : kMostTunnels))
+    return fail(Errc::busy, "a holder may open {} tunnels to a VM at each host", kMostTunnels);
   vm.tunnels[attachment.tunnel] = {attachment, &mouth, hooks_.now()};
   hooks_.attach(vm.primary, attachment);
   return vm.filter.rules().guest_address();
@@ -164,8 +182,16 @@ void Edge::from_tunnel(VmId id, const TunnelId& tunnel, const Bytes& packets) {
   if (!passed.empty()) hooks_.send(vm.primary, {id, tunnel, std::move(passed).take()});
 }
 
-void Edge::close_tunnel(VmId id, const TunnelId& tunnel) {
-  KEEL_ASSERT(vms_.at(id).tunnels.erase(tunnel) == 1);
+void Edge::close_tunnel(VmId id, const TunnelId& tunnel, bool has_hung_up) {
+  Vm& vm = vms_.at(id);
+  const auto closed = vm.tunnels.extract(tunnel);
+  KEEL_ASSERT(closed);
+  if (!has_hung_up) return;
+  // With no uses, a primary of 0.7.0 takes it for no attachment.
+  const Attachment last{id, tunnel, closed.mapped().attachment.attempt, {}, true};
+  if (vm.hung_up.size() >= kMostOldTunnels) vm.hung_up.pop_front();
+  vm.hung_up.emplace_back(hooks_.now(), last);
+  hooks_.attach(vm.primary, last);
 }
 
 void Edge::close_tunnels(Vm& vm, const std::function<Result<>(const Tunnel&)>& check) {

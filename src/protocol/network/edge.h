@@ -8,6 +8,8 @@
 #include <map>
 
 #include "protocol/network/filter.h"
+#include "protocol/network/fragments.h"
+#include "protocol/network/laps.h"
 
 namespace keel::network {
 
@@ -25,7 +27,8 @@ class TunnelMouth {
 class Edge {
  public:
   // A peer doubles its wait at each lost packet, so it may be silent long after the VM is back. The last
-  // packets are therefore given again to a guest that has just started. TCP drops those that it has had.
+  // packets are therefore given again to a guest that has just started. TCP drops those that it has had,
+  // as long as they are recent (laps.h).
   static constexpr size_t kMostKeptBytes = 512 * KiB;  // For one VM.
   static constexpr size_t kMostKeptInAll = 64 * MiB;
   static constexpr size_t kBatchCharge = 128;        // What a batch counts besides its bytes.
@@ -34,7 +37,11 @@ class Edge {
   static constexpr Duration kTunnelsLeaveAfter = 4 * kAnnounceToTunnelsEvery;
   static constexpr Duration kTunnelsRefusedAfter = 3 * kAnnounceEvery;
   static constexpr Duration kForgetAfter = 1h;  // By then no peer waits.
-  static constexpr size_t kMostTunnels = 64;    // For one VM.
+  // For one holder and one VM. Those that come from a failed host have connections, and so find more room.
+  static constexpr size_t kMostTunnels = 64;
+  static constexpr size_t kMostOldTunnels = 4 * kMostTunnels;
+  // For so long each primary is told of a tunnel that has hung up, since the first may fail.
+  static constexpr Duration kHangUpIsToldFor = 1min;
 
   // None of these may call the edge.
   struct Hooks {
@@ -51,10 +58,12 @@ class Edge {
   void on(Outbound outbound);
   void from_network(std::string_view packets);
 
-  // Gives the guest's address. The mouth is used until `close_tunnel`, or until its own `close`.
-  Result<Ipv4> open_tunnel(const Attachment& attachment, TunnelMouth& mouth);
+  // Gives the guest's address. The mouth is used until `close_tunnel`, or until its own `close`. An old
+  // tunnel is one that some host has welcomed before.
+  Result<Ipv4> open_tunnel(const Attachment& attachment, TunnelMouth& mouth, bool is_old = false);
   void from_tunnel(VmId id, const TunnelId& tunnel, const Bytes& packets);
-  void close_tunnel(VmId id, const TunnelId& tunnel);
+  // It has hung up if its connection ended, and did not merely fall silent.
+  void close_tunnel(VmId id, const TunnelId& tunnel, bool has_hung_up = false);
 
   size_t kept_bytes() const;
 
@@ -65,16 +74,23 @@ class Edge {
     Time opened_at;
   };
 
+  struct Kept {
+    Bytes packets;
+    uint64_t lap = 0;
+  };
+
   struct Vm {
     HostId primary;
     Generation generation;
     uint64_t starts = 0;
+    uint64_t lap = 0;
     Time announced_at;
     Filter filter;
     Rations rations;
-    std::deque<Bytes> kept;  // The oldest first.
+    std::deque<Kept> kept;  // The oldest first.
     size_t kept_bytes = 0;
     std::map<TunnelId, Tunnel> tunnels;
+    std::deque<std::pair<Time, Attachment>> hung_up;  // The oldest first.
   };
 
   void set_rules(VmId id, Vm& vm, const Rules& rules);
@@ -87,6 +103,7 @@ class Edge {
   const Hooks hooks_;
   std::map<VmId, Vm> vms_;
   std::map<Ipv4, VmId> addresses_;
+  Fragments fragments_;
 };
 
 }  // namespace keel::network

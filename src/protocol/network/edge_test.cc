@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/network/test_packets.h"
+#include "tcp/checksum.h"
 
 namespace keel::network::test {
 namespace {
@@ -32,7 +33,7 @@ class TheEdge : public testing::Test {
   void announce(uint64_t vm, const char* host, uint64_t generation, uint64_t starts = 1) {
     Rules own = rules_;
     if (own.address == kGuest) own.address += vm - 1;
-    edge_.on(HostId{host}, Announcement{VmId{vm}, Generation{generation}, starts, own});
+    edge_.on(HostId{host}, Announcement{VmId{vm}, Generation{generation}, starts, own, lap_});
   }
   Result<Ipv4> open(Mouth& mouth, uint64_t attempt = 1, const TunnelId& tunnel = kTunnel) {
     return edge_.open_tunnel({VmId{1}, tunnel, attempt, {{80}}}, mouth);
@@ -41,6 +42,7 @@ class TheEdge : public testing::Test {
   Lines seen() { return std::exchange(seen_, {}); }
 
   Rules rules_ = rules({"80:from=10.9.0.0/24,client:branch"}, {});
+  uint64_t lap_ = 1;
   Time now_{};
   Lines seen_;
   Edge edge_{
@@ -52,7 +54,8 @@ class TheEdge : public testing::Test {
            },
        .attach =
            [this](const HostId& primary, const Attachment& each) {
-             seen_.push_back(fmt::format("attach {} at {}", each.attempt, primary));
+             seen_.push_back(
+                 fmt::format("{} {} at {}", each.has_hung_up ? "hang up" : "attach", each.attempt, primary));
            },
        .write = [this](VmId, const Bytes& packets) { seen_.push_back("write " + records(packets).at(0)); }}};
 };
@@ -65,6 +68,27 @@ TEST_F(TheEdge, PassesEachVmsPacketsToItsPrimaryAndDropsTheRestInSilence) {
                 packet(at("10.9.1.1", 1), {kGuest, 80}, tcp::kAck),
                 packet({kTunnel.source(), 1}, {kGuest, 80}, tcp::kSyn)}));
   EXPECT_THAT(seen(), ElementsAre("1 at a: one", "1 at a: three", "2 at b: two"));
+}
+
+TEST_F(TheEdge, JoinsFragmentsUnlessTheyOverlapOrAreOld) {
+  const std::string text = "a payment that is cut in three";
+  const std::string whole = to_vm(1, text);
+  const auto part = [&](uint8_t begin, uint8_t end = 0) {
+    std::string bytes = whole.substr(0, 20) + whole.substr(20 + begin, end == 0 ? whole.size() : end - begin);
+    bytes[3] = static_cast<char>(bytes.size());
+    bytes[6] = end == 0 ? 0 : 0x20;
+    bytes[7] = static_cast<char>(begin / 8);
+    bytes[10] = bytes[11] = 0;
+    const uint16_t sum = tcp::checksum_of(std::string_view(bytes).substr(0, 20));
+    return bytes.replace(10, 2, {static_cast<char>(sum >> 8), static_cast<char>(sum)});
+  };
+  announce(1, "a", 1);
+  arrive(batch({part(32), part(0, 8), to_vm(1, "between"), part(8, 32)}));
+  EXPECT_THAT(seen(), ElementsAre("1 at a: between", "1 at a: " + text));
+  arrive(batch({part(0, 32), part(24)}));
+  now_ += Fragments::kLasts + 1ms;
+  arrive(batch({part(32)}));
+  EXPECT_THAT(seen(), IsEmpty());
 }
 
 TEST_F(TheEdge, HeedsNoOlderGeneration) {
@@ -94,6 +118,23 @@ TEST_F(TheEdge, GivesTheLastPacketsAgainToEachGuestThatStarts) {
   }
   announce(1, "b", 2, 2);
   EXPECT_THAT(seen(), ElementsAre("1 at b: one", "1 at b: two"));
+}
+
+TEST_F(TheEdge, ButNoneFromSomeLapsAgoThoughItHasMissedThoseBetween) {
+  announce(1, "a", 1);
+  arrive(batch({to_vm(1, "old")}));
+  lap_ = 2;
+  announce(1, "a", 1);
+  arrive(batch({to_vm(1, "recent")}));
+  seen();
+  lap_ = 5;
+  announce(1, "b", 2);
+  EXPECT_THAT(seen(), ElementsAre("1 at b: recent"));
+  lap_ = kUnknownLap;  // A primary of 0.7.0 does not say how far the stream has gone.
+  announce(1, "c", 3);
+  arrive(batch({to_vm(1, "once")}));
+  announce(1, "c", 3, 2);
+  EXPECT_THAT(seen(), ElementsAre("1 at c: once"));
 }
 
 TEST_F(TheEdge, AVmThatTakesOverAnAddressGetsNoneOfTheOthersPackets) {
@@ -189,12 +230,40 @@ TEST_F(TheEdge, ClosesATunnelThatIsDialledAgainCutOffOrNoLongerAllowed) {
   EXPECT_THAT(mouths[2].heard, ElementsAre("the VM has no rule --listen 80:from=client:branch"));
 }
 
-TEST_F(TheEdge, TunnelsAreBounded) {
+TEST_F(TheEdge, TunnelsAreBoundedForEachHolderAndThoseOfAFailedHostStillFit) {
   Mouth mouth;
   announce(1, "a", 1);
-  for (uint64_t session = 1; session <= Edge::kMostTunnels; ++session)
-    ASSERT_TRUE(open(mouth, 1, {session, "operator:ann"}));
+  for (uint64_t session = 100; session < 100 + Edge::kMostTunnels; ++session)
+    ASSERT_TRUE(open(mouth, 1, {session, kTunnel.holder}));
   EXPECT_EQ(open(mouth).error().code, Errc::busy);
+  EXPECT_TRUE(open(mouth, 1, {1, "operator:ann"}));
+  EXPECT_TRUE(edge_.open_tunnel({VmId{1}, kTunnel, 2, {{80}}}, mouth, true));
+}
+
+TEST_F(TheEdge, ATunnelNeedsAllItsUsesToBeginAndAnyToGoOn) {
+  Mouth mouth;
+  rules_ = rules({"80:from=client:branch", "81:from=client:branch"}, {});
+  announce(1, "a", 1);
+  ASSERT_TRUE(edge_.open_tunnel({VmId{1}, kTunnel, 1, {{80, 81}}}, mouth));
+  rules_.listen.pop_back();
+  announce(1, "a", 1);
+  EXPECT_THAT(mouth.heard, IsEmpty());
+  EXPECT_FALSE(edge_.open_tunnel({VmId{1}, {8, kTunnel.holder}, 1, {{80, 81}}}, mouth));
+  EXPECT_TRUE(edge_.open_tunnel({VmId{1}, kTunnel, 2, {{80, 81}}}, mouth, true));
+}
+
+TEST_F(TheEdge, TellsEachPrimaryOfATunnelThatHasHungUp) {
+  Mouth mouth;
+  announce(1, "a", 1);
+  ASSERT_TRUE(open(mouth));
+  seen();
+  edge_.close_tunnel(VmId{1}, kTunnel, true);
+  announce(1, "a", 1);
+  announce(1, "b", 2);
+  now_ += Edge::kHangUpIsToldFor + 1s;
+  edge_.tick();
+  announce(1, "c", 3);
+  EXPECT_THAT(seen(), ElementsAre("hang up 1 at a", "hang up 1 at b"));
 }
 
 }  // namespace

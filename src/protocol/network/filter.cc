@@ -111,6 +111,13 @@ Result<> Filter::check_tunnel(const std::string& holder, const TunnelUses& uses)
   return {};
 }
 
+Result<> Filter::check_old_tunnel(const std::string& holder, const TunnelUses& uses) const {
+  const bool has_use =
+      std::ranges::any_of(uses.ports, [&](uint16_t port) { return may_enter_at(holder, port); }) ||
+      std::ranges::any_of(uses.targets, [&](const Target& target) { return may_answer_for(holder, target); });
+  return has_use ? Result<>() : check_tunnel(holder, uses);
+}
+
 bool Rations::allow(Time now, Ipv4 peer, bool opens, size_t bytes) {
   constexpr uint32_t kGoldenRatio = 0x9e3779b9;
   static_assert(std::tuple_size_v<decltype(by_peer_)> == 1 << 6);

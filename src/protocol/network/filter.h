@@ -56,6 +56,8 @@ class Filter {
 
   bool may_answer_for(const std::string& holder, const Target& target) const;
   Result<> check_tunnel(const std::string& holder, const TunnelUses& uses) const;
+  // For one that has passed that check. It stays while any of its uses is left, since each packet is judged.
+  Result<> check_old_tunnel(const std::string& holder, const TunnelUses& uses) const;
 
  private:
   bool may_enter_at(const std::string& holder, uint16_t port) const;

@@ -16,7 +16,16 @@ namespace keel::network::guest_notes {
 constexpr bool is_operator(uint32_t peer) { return peer >> 24 == 243; }
 
 // A note's first byte. That of an IPv4 packet is 0x40 or more.
-enum Kind : uint16_t { kResumed = 1, kEnded = 2, kLookup = 3, kLost = 4, kDrained = 5 };
+enum Kind : uint16_t {
+  kResumed = 1,
+  kEnded = 2,
+  kLookup = 3,
+  kLost = 4,
+  kDrained = 5,
+  kUnasked = 6,
+  kWrote = 7,
+  kDelayed = 8
+};
 
 // To the guest, before anything else on each runner, and whenever packets may have been lost. The kernel
 // sends a segment on each connection, and again all that is unacknowledged.
@@ -26,6 +35,22 @@ struct Resumed {
   Kind kind = kKind;
   uint16_t unused = 0;
   uint32_t address = 0;  // The guest's own, or 0 if it has no rules. A copy's differs from its memory's.
+};
+
+// To the guest, again and again while its packets wait long for their commit. Its peers' silence then says
+// nothing about them.
+struct Delayed {
+  static constexpr Kind kKind = kDelayed;
+
+  Kind kind = kKind;
+};
+
+// From the guest, within each write to a connection that it has dialled. The bytes may leave much later.
+// Kernels of 0.7.0 never say so.
+struct Wrote {
+  static constexpr Kind kKind = kWrote;
+
+  Kind kind = kKind;
 };
 
 // From the guest, once for each connection on which it has sent a SYN, after the last segment of that.
@@ -40,7 +65,7 @@ struct Ended {
 };
 
 // From the guest: bytes have gone with a connection. This may come before or after its `Ended`, and once for
-// each direction.
+// each direction. With both counts at 0, the peer has all the bytes, but perhaps not the end of their stream.
 struct Lost {
   static constexpr Kind kKind = kLost;
 
@@ -51,6 +76,14 @@ struct Lost {
   uint16_t unused = 0;
   uint32_t unacknowledged = 0;  // The program wrote them.
   uint32_t unread = 0;          // The guest may have acknowledged them.
+};
+
+// From the guest, just before `Drained`: the program had ended before any signal from its host. Kernels of
+// 0.7.0 never say so.
+struct Unasked {
+  static constexpr Kind kKind = kUnasked;
+
+  Kind kind = kKind;
 };
 
 // From the guest, last of all. The program has ended, and each byte of its connections has reached the peer

@@ -33,6 +33,7 @@ struct Announcement {
   Generation generation;
   uint64_t starts = 0;  // Of the guest in this generation. Packets that came before the latest may be lost.
   Rules rules;
+  uint64_t lap = 0;  // See laps.h.
 };
 
 // An announcement may be lost, and a host may have started since. By its absence an edge also learns that it
@@ -46,12 +47,14 @@ struct Attachment {
   TunnelId tunnel;
   uint64_t attempt = 0;  // Rises with each of the tunnel's dials, so a host that it has left cannot claim it.
   TunnelUses uses;
+  bool has_hung_up = false;  // Or rather it did, and its command has died unless it dials again.
 };
 
 struct Inbound {
   VmId vm;
   TunnelId tunnel;
-  Bytes packets;  // A batch.
+  Bytes packets;     // A batch.
+  uint64_t lap = 0;  // In which they came from the hosts' network, as far as the edge had heard.
 };
 
 struct Outbound {

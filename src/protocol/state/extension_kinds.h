@@ -81,6 +81,8 @@ enum Kind : uint32_t {
   kConnectionsOwner = 701,
   kTraffic = 702,
   kToldAddresses = 703,  // One for each name.
+  kLaps = 820,
+  kStandIn = 821,  // One for each, by its address.
 };
 
 }  // namespace keel::extension

@@ -209,9 +209,9 @@ KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 KEEL_FIELDS(Entry, (1, key), (2, value), (3, revision));
 KEEL_FIELDS(StoreCall, (1, number), (2, cluster), (3, key), (4, value), (5, expected), (6, conditions));
 KEEL_FIELDS(StoreAnswer, (1, number), (2, done), (3, now));
-KEEL_FIELDS(network::Announcement, (1, vm), (2, generation), (3, starts), (4, rules));
-KEEL_FIELDS(network::Attachment, (1, vm), (2, tunnel), (3, attempt), (4, uses));
-KEEL_FIELDS(network::Inbound, (1, vm), (2, tunnel), (3, packets));
+KEEL_FIELDS(network::Announcement, (1, vm), (2, generation), (3, starts), (4, rules), (820, lap));
+KEEL_FIELDS(network::Attachment, (1, vm), (2, tunnel), (3, attempt), (4, uses), (820, has_hung_up));
+KEEL_FIELDS(network::Inbound, (1, vm), (2, tunnel), (3, packets), (820, lap));
 KEEL_FIELDS(network::Outbound, (1, vm), (2, generation), (3, tunnel), (4, packets));
 
 KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, DataEcho), (5, Ask),

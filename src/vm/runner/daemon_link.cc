@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "protocol/network/guest_notes.h"
 #include "vm/runner/cpu.h"
 
 namespace keel::vm {
@@ -97,7 +98,9 @@ void DaemonLink::send_reply(uint64_t ticket, std::string_view body) {
 }
 
 void DaemonLink::send_packet(std::span<const std::string_view> pieces) {
-  uncut_.output_bytes += send_joined(FrameKind::packet, pieces);
+  const size_t size = send_joined(FrameKind::packet, pieces);
+  // Nobody waits for that note. To cut for it would leave the write's own packet to a further epoch.
+  if (!network::guest_notes::read<network::guest_notes::Wrote>(pieces.front())) uncut_.output_bytes += size;
   ++uncut_.packets;
 }
 

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "base/result.h"
+#include "kernel/waiting.h"
 #include "protocol/network/guest_notes.h"
 
 namespace keel::kernel {
@@ -21,7 +22,10 @@ int number_in(const Socket& socket, int level, int name, int otherwise) {
 
 // Linux refuses values beyond these bounds.
 tcp::Options options_of(const Socket& socket) {
-  tcp::Options options{.no_delay = number_in(socket, IPPROTO_TCP, TCP_NODELAY, 0) != 0};
+  tcp::Options options{.no_delay = number_in(socket, IPPROTO_TCP, TCP_NODELAY, 0) != 0,
+                       .urgent_inline = number_in(socket, SOL_SOCKET, SO_OOBINLINE, 0) != 0};
+  if (const int timeout = number_in(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0); timeout > 0)
+    options.user_timeout = timeout * 1ms;
   if (number_in(socket, SOL_SOCKET, SO_KEEPALIVE, 0) == 0) return options;
   tcp::KeepAlive& keep_alive = options.keep_alive.emplace();
   for (const auto& [name, time] :
@@ -48,7 +52,8 @@ int errno_of(tcp::Failure failure) {
   return EIO;
 }
 
-Link::End::End(Link* link) : Socket(AF_INET, 0), link_(link) { server = this; }
+// It does not block, so it passes any backlog.
+Link::End::End(Link* link) : Socket(AF_INET, O_NONBLOCK), link_(link) { server = this; }
 
 void Link::End::join(Socket& other) {
   Socket::join(other);
@@ -65,7 +70,7 @@ Link::Link(tcp::Endpoint remote, std::function<void(Link&)> on_stir) : on_stir_(
 }
 
 // The kernel's own listeners, such as the outlet, are for the program alone.
-std::optional<Address> Link::listener_for(const tcp::Ends& ends) {
+std::optional<Address> Link::address_to_reach(const tcp::Ends& ends) {
   const auto is_served = [](const Address& address) {
     const Socket* listener = End(nullptr).find(address);
     return listener != nullptr && listener->listening() && listener->on_connection == nullptr;
@@ -75,12 +80,19 @@ std::optional<Address> Link::listener_for(const tcp::Ends& ends) {
   return is_served(address_of(ends.local)) ? std::optional(address_of(ends.local)) : std::nullopt;
 }
 
-int64_t Link::queue_at_listener(tcp::Connection& connection) {
+const Socket* Link::listener_for(const tcp::Ends& ends) {
+  const std::optional<Address> address = address_to_reach(ends);
+  return address ? End(nullptr).find(*address) : nullptr;
+}
+
+bool Link::queue_at_listener(tcp::Connection& connection) {
   connection_ = &connection;
   ends_ = connection.status().ends;
   if (is_operator(ends_.remote.address)) end_.local.host = INADDR_LOOPBACK;
-  const std::optional<Address> listener = listener_for(ends_);
-  return listener ? end_.connect(*listener) : -ECONNREFUSED;
+  const std::optional<Address> listener = address_to_reach(ends_);
+  if (!listener || end_.connect(*listener) != 0) return false;
+  connection.set_options(options_of(*programs_end_.lock()));  // Bytes may come with the handshake's end.
+  return true;
 }
 
 void Link::join(Socket& socket, tcp::Connection& connection) {
@@ -95,7 +107,8 @@ void Link::join(Socket& socket, tcp::Connection& connection) {
 }
 
 bool Link::has_room() {
-  const bool has = connection_->failure() || (connection_->opened() && connection_->room() > 0);
+  const bool has =
+      connection_->failure() || (connection_->opened() && connection_->room() > 0 && !lacks_memory_);
   writer_waits_ |= !has;
   return has;
 }
@@ -108,8 +121,12 @@ bool Link::has_passed_on_all() {
 int64_t Link::take_written(std::string_view bytes) {
   if (const auto failure = connection_->failure()) return -errno_of(*failure);
   const size_t count = connection_->write(bytes);
-  if (count == 0) throw std::bad_alloc();  // There was room.
   on_stir_(*this);
+  if (count == 0) {
+    lacks_memory_ = writer_waits_ = true;
+    return -EAGAIN;
+  }
+  if (on_write) on_write();
   return static_cast<int64_t>(count);
 }
 
@@ -138,8 +155,8 @@ void Link::note_read(size_t count) {
 
 // For a program that leaves some bytes in its socket while it waits for more.
 void Link::pass_on_waiting() {
-  if (waiting_.empty() || in_socket_ >= kSocketTakes / 2 || !can_pass_on()) return;
-  const std::string_view some = waiting_.view().substr(0, kSocketTakes / 2);
+  if (waiting_.empty() || in_socket_ >= Socket::kSurelyHolds || !can_pass_on()) return;
+  const std::string_view some = waiting_.view().substr(0, kSocketTakes - Socket::kSurelyHolds);
   const int64_t count = end_.write(some);
   KEEL_ASSERT(count == std::ssize(some));
   in_socket_ += some.size();
@@ -166,7 +183,12 @@ void Link::pass_on_failure() {
   failure == tcp::Failure::reset ? socket->receive_reset() : socket->fail_connect(errno_of(failure));
 }
 
-bool Link::work() {
+bool Link::work(Time now) {
+  if (lacks_memory_ && !tries_again_at_) tries_again_at_ = now + Duration(Timer::kRetryAfter);
+  if (tries_again_at_ && now >= *tries_again_at_) {
+    lacks_memory_ = false;
+    tries_again_at_.reset();
+  }
   pass_on_waiting();
   if (!follow_program()) return false;
   if (connection_->opened()) programs_end_.lock()->awaits_handshake = false;

@@ -18,16 +18,19 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   // `on_stir` asks for a call to `work`. It must not throw.
   Link(tcp::Endpoint remote, std::function<void(Link&)> on_stir);
 
-  // Where one of the program's sockets listens for this connection, if any does.
-  static std::optional<Address> listener_for(const tcp::Ends& ends);
-  // Puts a new socket in that listener's queue. It gives 0, -EAGAIN if that is full, or -ECONNREFUSED.
-  int64_t queue_at_listener(tcp::Connection& connection);
+  // The program's socket that listens for this connection, or null.
+  static const Socket* listener_for(const tcp::Ends& ends);
+  // Puts a new socket in that listener's queue, however long that is. False if there is no listener.
+  bool queue_at_listener(tcp::Connection& connection);
   // The socket becomes writable, or fails, when the handshake ends.
   void join(Socket& socket, tcp::Connection& connection);
 
   // Passes on what either end has done. False once the link has given its connection up, and must be
   // destroyed.
-  bool work();  // After std::bad_alloc it can be called again.
+  bool work(Time now);  // After std::bad_alloc it can be called again.
+  bool awaits_memory() const {
+    return lacks_memory_ && !is_draining_;
+  }  // Nothing tells when, so call it again soon.
   // In place of that, once the program has ended. It takes no more, and ends when the peer has all that was
   // written, so that unread bytes cost no written one.
   bool drain();
@@ -38,6 +41,8 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
 
   bool take(std::string_view bytes) override;
   void changed() override { on_stir_(*this); }
+
+  std::function<void()> on_write;  // If set, it runs within each write that gives the connection bytes.
 
  private:
   class End final : public Socket, SocketServer {
@@ -56,10 +61,12 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
       link_->changed();
     }
     bool has_passed_on_all() override { return link_->has_passed_on_all(); }
+    std::optional<tcp::Status> connection_status() const override { return link_->connection_->status(); }
 
     Link* link_;
   };
 
+  static std::optional<Address> address_to_reach(const tcp::Ends& ends);
   int64_t take_written(std::string_view bytes);
   bool has_room();
   void note_read(size_t count);
@@ -81,6 +88,8 @@ class Link final : public tcp::User, public boost::intrusive::list_base_hook<Aut
   ByteQueue waiting_;
   size_t in_socket_ = 0;
   bool writer_waits_ = false;
+  bool lacks_memory_ = false;  // A write has found room, but no memory.
+  std::optional<Time> tries_again_at_;
   bool closer_waits_ = false;
   bool has_passed_end_ = false;
   bool has_passed_failure_ = false;

@@ -5,6 +5,8 @@ namespace {
 
 // Up to so many sockets keep the memory that their largest burst needed, which is outside the stack's budget.
 constexpr size_t kFewLinks = 16;
+// Commits and failovers make bursts out of steady traffic, so a small backlog counts as this.
+constexpr size_t kLeastBacklog = 256;
 
 // The library's own resource asks for aligned memory, and so would bypass the kernel's `operator new`, which
 // keeps large buffers from taking the last of the heap.
@@ -31,6 +33,11 @@ void Network::resume(uint32_t address, Time now) {
   device_.flush_soon();
 }
 
+void Network::excuse_silence(Time now) {
+  stack_.excuse_silence(now);
+  device_.flush_soon();
+}
+
 // All that can run out of memory comes first. To add the node later cannot fail.
 Network::Links::node_type Network::make_link(tcp::Endpoint remote) {
   auto link = std::make_unique<Link>(remote, [this](Link& stirred) {
@@ -47,6 +54,7 @@ int64_t Network::connect(Socket& socket, const Address& remote, Time now) {
   auto node = make_link(ends.remote);
   const auto connection = stack_.connect(ends, *node.mapped(), now);
   if (!connection) return -errno_of(connection.error());
+  node.mapped()->on_write = [this] { device_.wrote(); };
   node.mapped()->join(socket, **connection);
   links_.insert(std::move(node));
   device_.flush_soon();
@@ -60,10 +68,20 @@ Network::Answer Network::consider(const tcp::Ends& ends) {
   if (ends.local.address != address_ || seems_local) return Answer::ignore;
   if (is_draining_) return Answer::ignore;  // The next program may be there when the peer asks again.
   try {
-    return Link::listener_for(ends) ? Answer::admit : Answer::refuse;
+    const Socket* listener = Link::listener_for(ends);
+    if (listener == nullptr) return Answer::refuse;
+    // Only here does the backlog count. A peer that has been answered is connected, and may wait in silence.
+    return listener->queued() < std::max(listener->backlog(), kLeastBacklog) ? Answer::admit : Answer::ignore;
   } catch (const std::bad_alloc&) {
     return Answer::ignore;
   }
+}
+
+size_t Network::room_for_handshakes(const tcp::Ends& ends) noexcept try {
+  const Socket* listener = Link::listener_for(ends);
+  return listener != nullptr ? listener->backlog() : 0;
+} catch (const std::bad_alloc&) {
+  return 0;
 }
 
 tcp::User* Network::accept(tcp::Connection& connection) {
@@ -72,9 +90,9 @@ tcp::User* Network::accept(tcp::Connection& connection) {
     return nullptr;
   }
   auto node = make_link(connection.status().ends.remote);
-  const int64_t result = node.mapped()->queue_at_listener(connection);
-  if (result == 0) return links_.insert(std::move(node)).position->second.get();
-  if (result != -EAGAIN) connection.abort();
+  if (node.mapped()->queue_at_listener(connection))
+    return links_.insert(std::move(node)).position->second.get();
+  connection.abort();
   return nullptr;
 }
 
@@ -84,13 +102,14 @@ void Network::receive(std::string_view packet, Time now) {
 }
 
 // A link stays in the list while it works, since its own work stirs it.
-void Network::work(LinkList& starved) {
+void Network::work(LinkList& starved, Time now) {
   while (!stirred_.empty()) {
     Link& link = stirred_.front();
     try {
-      if (is_draining_ ? link.drain() : link.work()) {
+      if (is_draining_ ? link.drain() : link.work(now)) {
         if (links_.size() > kFewLinks) link.shrink_queues();
         link.unlink();
+        if (link.awaits_memory()) starved.push_back(link);
       } else {
         if (link.unread() > 0) device_.lost(link.ends(), 0, link.unread());
         links_.erase(&link);
@@ -106,7 +125,7 @@ Time Network::flush(Time now) {
   LinkList starved;
   // The stack's timers can stir links, and links can give the stack more to send.
   do {
-    work(starved);
+    work(starved, now);
     while (const auto packet = stack_.next_packet(now)) device_.send(*packet);
   } while (!stirred_.empty());
   stirred_.swap(starved);

@@ -16,7 +16,8 @@ class Network final : tcp::Listener {
     // Call `flush` before the VM next idles, or after some 200 µs, so that a reply can carry its request's
     // ACK. It must not throw.
     virtual void flush_soon() = 0;
-    // Neither of these may throw. They stand for the notes of protocol/network/guest_notes.h.
+    // None of these may throw. They stand for the notes of protocol/network/guest_notes.h.
+    virtual void wrote() = 0;
     virtual void ended(const tcp::Ends& ends) = 0;
     virtual void lost(const tcp::Ends& ends, size_t unacknowledged, size_t unread) = 0;
 
@@ -29,6 +30,7 @@ class Network final : tcp::Listener {
 
   // On each runner, before any packet. Connections keep the address with which they began.
   void resume(uint32_t address, Time now);
+  void excuse_silence(Time now);
 
   // Begins a handshake for a TCP socket that is not connected. It gives 0 or -errno.
   int64_t connect(Socket& socket, const Address& remote, Time now);
@@ -48,12 +50,13 @@ class Network final : tcp::Listener {
   using Links = std::map<const Link*, std::unique_ptr<Link>>;
 
   Answer consider(const tcp::Ends& ends) override;
+  size_t room_for_handshakes(const tcp::Ends& ends) noexcept override;
   tcp::User* accept(tcp::Connection& connection) override;
   void lost(const tcp::Ends& ends, size_t unacknowledged) override { device_.lost(ends, unacknowledged, 0); }
   void gone(const tcp::Ends& ends) override { device_.ended(ends); }
 
   Links::node_type make_link(tcp::Endpoint remote);
-  void work(LinkList& starved);
+  void work(LinkList& starved, Time now);
 
   uint32_t address_ = 0;
   bool is_draining_ = false;

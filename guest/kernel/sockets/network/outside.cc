@@ -24,10 +24,10 @@ constexpr size_t kMostBytesAtOnce = 128 * KiB;
 constexpr size_t kShareForBuffers = 8;            // Of the VM's memory.
 constexpr uint32_t kFirstOfTunnels = 0xf0000000;  // See protocol/network/ipv4.h.
 
-// How long a drain waits while no byte is acknowledged. These decide only when it gives up: the holder is
-// told of every byte that is lost then.
-constexpr int64_t kPatienceForBytes = 30 * kSecond;
-constexpr int64_t kPatienceForFins = kSecond;
+// How long a drain waits while nothing is acknowledged. These decide only when it gives up: the holder is
+// told of all that is lost then.
+constexpr int64_t kPatience = 30 * kSecond;
+constexpr int64_t kPatienceForEmptyStreams = kSecond;
 constexpr int64_t kTimeAfterKill = kSecond;  // In all. The holder waits for two.
 
 Time time_now() { return Time(Duration(now())); }
@@ -84,6 +84,7 @@ class Adapter final : Network::Device {
     timer_.set(std::min(timer_.deadline(), now() + flush_after_));
     packets_end_turns = false;
   }
+  void wrote() override { tell_holder(notes::Wrote{}); }
   void ended(const tcp::Ends& ends) override {
     tell_holder(
         notes::Ended{.port = ends.local.port, .peer = ends.remote.address, .peer_port = ends.remote.port});
@@ -101,12 +102,12 @@ class Adapter final : Network::Device {
   int64_t flush_after_ = kFirstFlushAfter;
 };
 
-uint32_t own_address = 0;
+uint32_t told_address = 0;
 Adapter* adapter = nullptr;  // It is never destroyed.
 
 // If there is no memory for the adapter, the next use of the network tries again.
 void note_resumed(uint32_t address, Time time) {
-  own_address = address;
+  told_address = address;
   if (adapter == nullptr && address != 0) adapter = new Adapter;
   if (adapter != nullptr) adapter->network.resume(address, time);
 }
@@ -117,10 +118,12 @@ void take(std::string_view record, Time time) try {
   } else if (const auto lookup = notes::read<notes::Lookup>(record)) {
     if (auto* socket = static_cast<DatagramSocket*>(find_datagram_socket(lookup->port)))
       socket->take_dns_response(record.substr(sizeof *lookup));
+  } else if (notes::read<notes::Delayed>(record)) {
+    if (adapter != nullptr) adapter->network.excuse_silence(time);
   } else if (adapter != nullptr) {
     adapter->network.receive(record, time);
   } else {
-    note_resumed(own_address, time);
+    note_resumed(told_address, time);
   }
 } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): any record may be lost.
 }
@@ -140,7 +143,7 @@ void take_packets() {
 }
 
 // No other timer runs, and no thread, so nothing of the program's can happen any more.
-void drain() {
+void drain(bool was_asked) {
   if (adapter == nullptr) return;
   Network& network = adapter->network;
   const tcp::Totals& totals = network.stack().totals();
@@ -150,10 +153,11 @@ void drain() {
   int64_t progress_at = 0;
   int64_t kill_ends = kNever;
   for (int64_t next = adapter->flush(); !network.is_drained(); next = adapter->flush()) {
-    if (std::exchange(left, totals.unacknowledged) > totals.unacknowledged) progress_at = now();
+    const size_t owed = totals.unacknowledged + totals.fins_after_bytes;
+    if (std::exchange(left, owed) > owed) progress_at = now();
     if (host_has_sent_kill) kill_ends = std::min(kill_ends, now() + kTimeAfterKill);
     const int64_t gives_up =
-        std::min(kill_ends, progress_at + (left > 0 ? kPatienceForBytes : kPatienceForFins));
+        std::min(kill_ends, progress_at + (left > 0 ? kPatience : kPatienceForEmptyStreams));
     if (now() >= gives_up) {
       network.stack().abort_unacknowledged();
       continue;
@@ -161,6 +165,7 @@ void drain() {
     call_runner(KernelCall::idle, std::min(next, gives_up), vm::kPackets);
     take_packets();
   }
+  if (!was_asked) tell_holder(notes::Unasked{});
   tell_holder(notes::Drained{});
 }
 
@@ -178,14 +183,16 @@ const AtStart kAtStart(start);
 
 }  // namespace
 
-bool is_reachable() { return own_address != 0; }
+bool is_reachable() { return told_address != 0; }
+
+uint32_t own_address() { return told_address; }
 
 bool has(const Address& address) {
-  return address.ipv4 && address.host >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET && address.host != own_address;
+  return address.ipv4 && address.host >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET && address.host != told_address;
 }
 
 int64_t connect(Socket& socket, const Address& remote) {
-  if (adapter == nullptr) note_resumed(own_address, time_now());
+  if (adapter == nullptr) note_resumed(told_address, time_now());
   return adapter != nullptr ? adapter->network.connect(socket, remote, time_now()) : -ENETUNREACH;
 }
 

@@ -9,6 +9,7 @@ bool is_reachable();               // The VM has rules. Its holder judges each c
 bool has(const Address& address);  // It is an IPv4 address, and none of the VM's own.
 
 // These need `is_reachable`.
+uint32_t own_address();
 int64_t connect(Socket& socket, const Address& remote);  // As Network::connect.
 void ask_for_name(uint16_t port, std::string_view query);
 

@@ -83,6 +83,8 @@ class Outside : public testing::Test {
   const Traffic& traffic() { return device().traffic(); }
   tcp::Recorder& theirs() { return peers.all.back(); }
 
+  bool loses_fins = false;
+  int lost_fins = 0;
   tcp::Recorders peers;
   tcp::Stack peer{{.receive_buffer = 32 * KiB}, &peers};
   std::optional<test::TestHolder> holder;
@@ -96,7 +98,8 @@ class Outside : public testing::Test {
                 [this](const HostId&, const Outbound& outbound) {
                   for (std::string_view rest = outbound.packets.view();
                        const auto packet = take_record(rest);)
-                    peer.receive(*packet, now());
+                    loses_fins&& read_departure(*packet)->has(tcp::kFin) ? void(++lost_fins)
+                                                                         : peer.receive(*packet, now());
                 },
             .announce = [](const Announcement&) {},
             .is_leased = [] { return true; },
@@ -205,6 +208,24 @@ TEST_F(Outside, APeersResetIsReportedBeforeTheDrainOrDuringIt) {
     await_exit();
     EXPECT_EQ(vm->exit, GuestExit{});
     EXPECT_THAT(traffic().unfinished, ElementsAre(lost(kWritten - theirs().received.size(), 0)));
+  }
+}
+
+TEST_F(Outside, TheEndOfAStreamIsWaitedForAndReportedLikeItsBytes) {
+  for (const bool is_killed : {false, true}) {
+    peers.all.clear();
+    start_ending({"write", "peek", "close"}, 10);
+    ASSERT_TRUE(run_until([this] { return theirs().received.size() == 10; }));
+    loses_fins = true;
+    theirs()->shut_down();
+    ASSERT_TRUE(run_until([this] { return lost_fins > 3; }));  // By then 0.7.0 had given up.
+    loses_fins = vm->kill = is_killed;
+    lost_fins = 0;
+    vm->move();
+    await_exit();
+    EXPECT_EQ(theirs()->peer_finished(), !is_killed);
+    EXPECT_EQ(traffic().may_have_lost_bytes(), is_killed);
+    theirs()->abort();
   }
 }
 
