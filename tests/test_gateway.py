@@ -113,6 +113,7 @@ def test_the_program_reads_the_request_as_it_was_sent(web):
 
 def test_the_client_reads_the_programs_own_response_on_one_connection(web):
     chunked = (b"HTTP/1.1 402 Pay Up\r\nSet-Cookie: a=1\r\nX-Odd: b\r\nSet-Cookie: b=2\r\nKeel-Error: no\r\n"
+               b"keel-may-have-run: false\r\n"
                b"Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n")
     sized = b"HTTP/1.1 %d X\r\nContent-Length: 7\r\n\r\n"
     cookies = [("Set-Cookie", "a=1"), ("X-Odd", "b"), ("Set-Cookie", "b=2"), ("Content-Length", "2")]

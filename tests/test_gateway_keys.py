@@ -92,13 +92,28 @@ def test_only_statuses_with_no_effect_free_a_key(web):
 def test_keels_own_not_run_frees_a_key(steady_cluster, start):
     web = start(steady_cluster)
     steady_cluster.keel("vm", "stop", web.name)
-    assert refusal(web.ask("/?tag=early", None, key("k"))) == (503, "unavailable", False)
+    assert refusal(web.ask("/?tag=early", None, key("k"))) == (503, "unavailable", True)
     steady_cluster.keel("vm", "start", web.name)
     assert web.ask("/?tag=late", None, key("k")).status == 200
     assert web.runs() == {"late": 1}
 
 
-def test_a_refusal_says_that_a_key_has_not_run_only_if_its_vm_found_it_unused(web, tmp_path):
+def test_a_try_that_is_still_on_its_way_is_not_disowned(web):
+    c = web.cluster
+    with connect(c, "h2") as slow:
+        slow.putrequest("POST", "/?tag=pay", skip_host=True)
+        for name, value in (key("k") | {"Host": web.hostname, "Content-Length": "3"}).items():
+            slow.putheader(name, value)
+        slow.endheaders(b"pa")
+        c.keel("vm", "stop", web.name)
+        assert refusal(web.ask("/?tag=pay", b"pay", key("k"))) == (503, "unavailable", True)
+        c.keel("vm", "start", web.name)
+        slow.send(b"y")
+        assert slow.getresponse().status == 200
+    assert web.runs() == {"pay": 1}
+
+
+def test_no_refusal_says_that_a_key_has_not_run(web, tmp_path):
     c = web.cluster
 
     def refusals(body=None, **more):

@@ -22,7 +22,8 @@ std::string meaning_of(const Json& trace) {
   if (state == "abandoned")
     return "it may have run: the guest ended without replying, or an operator ended it";
   if (state == "too_old") return "the VM no longer remembers whether it ran, and will never run it";
-  if (state == "not_run") return "it has not run. It will if its client sends it";
+  if (state == "not_run")
+    return "it has not run so far. It will if a try is on its way, or its client sends it";
   return "it may have run. " + trace.value("doubt", "");
 }
 

@@ -56,7 +56,6 @@ struct Gateway::Call {
   HttpRespond respond;
   std::string hostname;
   Time arrived;  // At this machine, which may be long before a process that was frozen read it.
-  bool vm_has_all_keys = false;  // Of the hostname.
 
   void refuse(int status, std::string_view code, const std::string& message) const {
     respond(refusal(status, code, message, earlier_tries_of(request)));
@@ -142,7 +141,6 @@ void Gateway::route(const CallPointer& call, Copy copy) {
   auto idempotency = idempotency_of(request, *exposure, *certificate);
   if (!idempotency) return call->refuse(400, "invalid", idempotency.error().message);
 
-  call->vm_has_all_keys = !exposure->has_lost_keys;
   Submission submission{.vm = exposure->vm, .vm_id = exposure->vm_id, .idempotency = std::move(*idempotency)};
   submission.count_wait(steady_now() - call->arrived);
   courier_.deliver(std::move(submission), head_for_program(request, *certificate), request.body,
@@ -172,8 +170,6 @@ Result<std::optional<ClientCertificate>> Gateway::check_caller(const Exposure& e
 void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
   const bool vm_has_gone = !delivery.reply && delivery.reply.error().code == Errc::not_found;
   if (vm_has_gone && !delivery.may_have_run && copy == Copy::as_it_is) return refresh_and_route(call);
-  if (!call->vm_has_all_keys && !delivery.reply && delivery.reply.error().is(reason::kKeyUnused))
-    delivery.reply.error().reason.clear();
   HttpResponse response =
       response_for(std::move(delivery), call->request.method == "HEAD", earlier_tries_of(call->request));
   if (const auto place = call->request.place.lock())

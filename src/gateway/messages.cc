@@ -36,11 +36,10 @@ void add_field(std::string& head, std::string_view name, std::string_view value)
   head.append(name).append(": ").append(value).append(kLineEnd);
 }
 
-// For a try that has not run.
-HttpResponse refusal_for(const Error& error, Ran earlier_tries) {
+// For a try that has not run. No VM can speak for a key's other tries, which may still be on their way to it.
+HttpResponse refusal_for(const Error& error, Ran ran) {
   if (error.is(reason::kKeysFull))
-    return refusal(503, "keys-full", "the service has no room for new keys", earlier_tries);
-  const Ran ran = error.is(reason::kKeyUnused) ? Ran::no : earlier_tries;
+    return refusal(503, "keys-full", "the service has no room for new keys", ran);
   // The cluster's own words name its VMs and hosts, which are no business of a stranger's.
   if (error.code == Errc::busy)
     return refusal(503, "busy", "too many requests are waiting for the service", ran);

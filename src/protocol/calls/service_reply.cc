@@ -28,6 +28,8 @@ ServiceReply read_service_reply(std::string reply, bool to_head) {
     const std::string_view value = line.substr(std::min(line.size(), field.name.size() + 2));
     // The kernel has answered in the program's place.
     if (field.is("Keel-Error")) return {value == "too-large" ? too_large : no_response};
+    // Clients take it for Keel's word on this request, and a program may have it from a later step's refusal.
+    if (field.is("Keel-May-Have-Run")) continue;
     if (field.is("Transfer-Encoding")) return {malformed};  // The kernel has undone all that it knows.
     // Without a body, the length tells of the one that a GET would have.
     if (field.is("Content-Length") && bodiless && read.status != 204) length = value;

@@ -323,18 +323,14 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     wait(request->second, {digest, std::move(done)});
     return std::nullopt;
   }
-  // Only a commit or the lease shows that no later holder has run a request with its key.
-  const auto refuse = [&](Error error) {
-    if (submission.idempotency && error.reason.empty()) error.reason = reason::kKeyUnused.name;
-    answer(std::move(done), tl::unexpected(std::move(error)));
+  if (closed.empty() && !suits_program(submission.body)) {
+    answer(std::move(done),
+           fail(Errc::invalid, "a method, path or content type needs a VM with an HTTP port"));
     return std::nullopt;
-  };
-  if (closed.empty() && !suits_program(submission.body))
-    return refuse({Errc::invalid, "a method, path or content type needs a VM with an HTTP port"});
+  }
   if (owner != last_owner_) shared_ |= !std::exchange(last_owner_, owner).empty();
   if (const auto room = closed.empty() ? check_room(submission) : fail(Errc::unavailable, "{}", closed);
       !room) {
-    if (submission.idempotency) return refuse(room.error());
     done(pass_on(room));
     return std::nullopt;
   }

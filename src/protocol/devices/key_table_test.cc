@@ -124,14 +124,6 @@ TEST_F(Keys, LastForTheirLifetimeByTheVmsOwnClock) {
   EXPECT_EQ(pay("a", "other"), "run 2");
 }
 
-// A holder that has been replaced may find a key unused that its successor has run.
-TEST_F(Keys, ARefusalSaysThatItsKeyIsUnusedOnlyAfterACommit) {
-  const Slot refused = submit(keyed("new"), "the VM is stopped");
-  EXPECT_FALSE(refused->has_value());
-  commit();
-  EXPECT_TRUE(refused->value().error().is(reason::kKeyUnused));
-}
-
 TEST_F(Keys, AFullRoomRefusesNewOnesAndForgetsNone) {
   after_reply.assign(20 * KiB, '.');
   const int first = fill("first ");

@@ -5,7 +5,6 @@
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/secrets.h"
-#include "protocol/holder/unrecorded.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
@@ -109,13 +108,6 @@ void Reception::admit(Submission submission, Callback<std::string> done) {
   if (!addressed)
     return output_.after_commit([done = std::move(done), addressed] { done(pass_on(addressed)); });
   const std::string owner = submission.client == kCommonClient ? submission.owner : "";
-  // A key that this VM lacks may then have run all the same.
-  if (submission.idempotency && !gap_in_record(journal_.state(), tenure_.record()).empty()) {
-    done = [done = std::move(done)](Result<std::string> answer) {
-      if (!answer && answer.error().is(reason::kKeyUnused)) answer.error().reason.clear();
-      done(std::move(answer));
-    };
-  }
   auto request =
       inbox_.submit(std::move(submission), std::move(done),
                     is_fenced ? "a later generation of the caller has taken over" : hooks_.why_closed());

@@ -19,8 +19,7 @@ inline constexpr Reason kDeletedMeanwhile{"deleted_meanwhile"};  // A delete has
 // Idempotency keys. The try that gets one of these has not run.
 inline constexpr Reason kKeyMismatch{"key_mismatch"};  // Another request has that key.
 inline constexpr Reason kKeysFull{"keys_full"};
-// Of any other refusal. Only this one shows that no earlier try with that key has run either.
-inline constexpr Reason kKeyUnused{"key_unused"};
+// "key_unused" was in use.
 
 // Forced recovery.
 inline constexpr Reason kOtherPlan{"other_plan"};  // The accepted plan does not cover the present loss.
