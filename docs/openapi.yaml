@@ -229,6 +229,12 @@ paths:
         - {name: owner, in: query, example: "client:branch-7", schema: {type: string}}
         - {name: number, in: query, schema: {type: integer}}
       responses: *done
+  /v1/vms/{vm}/old-names-settled:
+    parameters: [{$ref: "#/components/parameters/vm"}]
+    post:
+      operationId: settleOldNames
+      summary: Confirm that no other holder will repeat a request of a name that an older release retired
+      responses: *done
 
   /v1/vms:
     get:

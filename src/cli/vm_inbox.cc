@@ -31,6 +31,7 @@ struct Options {
   uint64_t number = 0;
   std::string tag;
   HttpFields parameters;
+  bool old_names_settled = false;
 };
 
 // The request may be on its way, and sending it again under a new number would run it twice.
@@ -316,10 +317,18 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
         summary);
   }
 
-  cli.api_command(vm, "clients", "List the names that have sent a VM requests, and whose they are",
-                  [&cli, options](ApiClient& api) { return list_clients(cli, api, options->vm); })
-      ->add_option("VM", options->vm)
-      ->required();
+  CLI::App& listing = *cli.api_command(
+      vm, "clients", "List the names that have sent a VM requests, and whose they are",
+      [&cli, options](ApiClient& api) {
+        const Result<Json> settled = options->old_names_settled
+                                         ? api.json("POST", vm_target(options->vm) + "/old-names-settled")
+                                         : Json();
+        return settled.and_then([&](const Json&) { return list_clients(cli, api, options->vm); });
+      });
+  listing.add_option("VM", options->vm)->required();
+  listing.add_flag(
+      "--old-names-settled", options->old_names_settled,
+      "Confirm that no other holder will repeat a request of a name that an older release retired");
 
   CLI::App& assigning = *cli.api_command(
       vm, "assign", "Give a client's name, with its numbers and replies, to a certificate's holder",

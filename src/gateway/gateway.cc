@@ -56,9 +56,11 @@ struct Gateway::Call {
   HttpRespond respond;
   std::string hostname;
   Time arrived;  // At this machine, which may be long before a process that was frozen read it.
+  Ran earlier_tries = Ran::maybe;
+  std::shared_ptr<const Exposure> came_by;  // For its latest try.
 
   void refuse(int status, std::string_view code, const std::string& message) const {
-    respond(refusal(status, code, message, earlier_tries_of(request)));
+    respond(refusal(status, code, message, earlier_tries));
   }
 };
 
@@ -101,7 +103,7 @@ void Gateway::handle(HttpRequest request, HttpRespond respond) {
     --open_;
   };
   const Time arrived = steady_now() - request.unread_for;
-  route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname), arrived}),
+  route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname), arrived, ran}),
         Copy::as_it_is);
 }
 
@@ -128,31 +130,59 @@ void Gateway::check(const HttpRequest& request, HttpRespond respond) {
   if (serves == query.end()) return answer(readiness_ == Readiness::ready);
   const std::shared_ptr<const Exposure> exposure = find_served(hostnames_, (*serves).value);
   if (!exposure) return answer(false);
-  run_soon(core_, [this, exposure, answer] { reaches_(*exposure, answer); });
+  run_soon(core_, [this, exposure, answer] { ports_.reaches(*exposure, answer); });
 }
 
+// The VM checks the age of the record by which a request is let in. This host checks that of one by which it
+// is kept out, so that a change holds on every host as soon as its command has returned.
 void Gateway::route(const CallPointer& call, Copy copy) {
   const HttpRequest& request = call->request;
   const std::shared_ptr<const Exposure> exposure = hostnames_.find(call->hostname);
   if (!exposure && copy == Copy::as_it_is && !call->hostname.empty()) return refresh_and_route(call);
+  if (!exposure && copy == Copy::unrefreshable)
+    return call->refuse(503, "unavailable", "this host cannot look up the hostname");
   if (!exposure) return call->refuse(404, "not-exposed", "no service has this hostname");
   const auto certificate = check_caller(*exposure, *request.stranger);
+  if (!certificate && copy == Copy::as_it_is) return refresh_and_route(call);
   if (!certificate) return call->refuse(403, "forbidden", certificate.error().message);
   auto idempotency = idempotency_of(request, *exposure, *certificate);
   if (!idempotency) return call->refuse(400, "invalid", idempotency.error().message);
 
-  Submission submission{.vm = exposure->vm, .vm_id = exposure->vm_id, .idempotency = std::move(*idempotency)};
+  call->came_by = exposure;
+  Submission submission{.vm = exposure->vm,
+                        .vm_id = exposure->vm_id,
+                        .idempotency = std::move(*idempotency),
+                        .came_by = HostnameEdition{exposure->hostname, exposure->changed_ns}};
   submission.count_wait(steady_now() - call->arrived);
   courier_.deliver(std::move(submission), head_for_program(request, *certificate), request.body,
                    request.caller_has_left, std::bind_front(&Gateway::answer, this, call, copy));
 }
 
-// So a hostname works on every host as soon as the command that exposed it has returned.
 void Gateway::refresh_and_route(const CallPointer& call) {
   run_soon(core_, [this, call] {
-    hostnames_.refresh([this, call](const Result<>& refreshed) {
-      if (!refreshed) return call->refuse(503, "unavailable", "this host cannot look up the hostname");
-      run_soon(own_, [this, call] { route(call, Copy::refreshed); });
+    ports_.look_up(call->hostname, [this, call](const Result<>& found) {
+      run_soon(own_,
+               [this, call, copy = found ? Copy::refreshed : Copy::unrefreshable] { route(call, copy); });
+    });
+  });
+}
+
+// The VM has refused the record. It needs no lease store to give the next, and each round gets a later one.
+void Gateway::catch_up_and_route(const CallPointer& call) {
+  const auto has_caught_up = [this, call] {
+    const std::shared_ptr<const Exposure> now = hostnames_.find(call->hostname);
+    return !now || now->changed_ns > call->came_by->changed_ns;
+  };
+  const auto go_on = [=, this](const Result<>&) {
+    run_soon(own_, [=, this] {
+      has_caught_up() ? route(call, Copy::as_it_is)
+                      : call->refuse(503, "unavailable", "this host cannot look up the hostname");
+    });
+  };
+  if (has_caught_up()) return go_on({});
+  run_soon(core_, [=, this] {
+    ports_.ask_vm(*call->came_by, [=, this](const Result<>&) {
+      has_caught_up() ? go_on({}) : ports_.look_up(call->hostname, go_on);
     });
   });
 }
@@ -170,8 +200,12 @@ Result<std::optional<ClientCertificate>> Gateway::check_caller(const Exposure& e
 void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
   const bool vm_has_gone = !delivery.reply && delivery.reply.error().code == Errc::not_found;
   if (vm_has_gone && !delivery.may_have_run && copy == Copy::as_it_is) return refresh_and_route(call);
+  if (!delivery.reply && delivery.reply.error().is(reason::kOutdatedRoute)) {
+    if (delivery.may_have_run) call->earlier_tries = Ran::maybe;
+    return catch_up_and_route(call);
+  }
   HttpResponse response =
-      response_for(std::move(delivery), call->request.method == "HEAD", earlier_tries_of(call->request));
+      response_for(std::move(delivery), call->request.method == "HEAD", call->earlier_tries);
   if (const auto place = call->request.place.lock())
     static_cast<Place*>(place.get())->hold(response.body.size());
   call->respond(std::move(response));

@@ -14,15 +14,20 @@ class Gateway {
  public:
   enum class Readiness : uint8_t { unfit, ready, stopping };
 
-  // On the core thread: whether the VM's primary answers this host.
-  using Reaches = std::function<void(const Exposure&, std::function<void(bool)>)>;
+  // These are called on the core thread.
+  struct Ports {
+    std::function<void(const Exposure&, std::function<void(bool)>)> reaches;  // Whether its primary answers.
+    // These two bring the copy of one hostname up to date: from the lease store, and from its last known VM.
+    std::function<void(const std::string& hostname, Callback<>)> look_up;
+    std::function<void(const Exposure&, Callback<>)> ask_vm;
+  };
 
-  Gateway(Executor own, Executor core, Hostnames& hostnames, Courier& courier, Reaches reaches)
+  Gateway(Executor own, Executor core, const Hostnames& hostnames, Courier& courier, Ports ports)
       : own_(std::move(own)),
         core_(std::move(core)),
         hostnames_(hostnames),
         courier_(courier),
-        reaches_(std::move(reaches)) {}
+        ports_(std::move(ports)) {}
 
   Result<> listen(const Address& address, const Tls& tls, size_t connections);  // On its own thread.
 
@@ -33,7 +38,8 @@ class Gateway {
   size_t open_requests() const { return open_; }
 
  private:
-  enum class Copy : uint8_t { as_it_is, refreshed };  // Of the hostnames, since the request came.
+  // Of the hostname's record, since the request came.
+  enum class Copy : uint8_t { as_it_is, refreshed, unrefreshable };
   struct Call;
   using CallPointer = std::shared_ptr<Call>;
 
@@ -42,14 +48,15 @@ class Gateway {
   void check(const HttpRequest& request, HttpRespond respond);
   void route(const CallPointer& call, Copy copy);
   void refresh_and_route(const CallPointer& call);
+  void catch_up_and_route(const CallPointer& call);
   Result<std::optional<ClientCertificate>> check_caller(const Exposure& exposure, const Stranger& caller);
   void answer(const CallPointer& call, Copy copy, Delivery delivery);
 
   const Executor own_;
   const Executor core_;
-  Hostnames& hostnames_;
+  const Hostnames& hostnames_;
   Courier& courier_;
-  const Reaches reaches_;
+  const Ports ports_;
   std::atomic<Readiness> readiness_ = Readiness::unfit;
   std::atomic<bool> closed_ = false;
   std::atomic<size_t> open_ = 0;

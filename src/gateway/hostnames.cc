@@ -104,7 +104,7 @@ void Hostnames::take_list(const std::vector<Entry>& entries, const std::string& 
   listed_at_ = now;
   edition_ = behind.empty() ? std::optional(edition) : std::nullopt;
   for (const auto& [hostname, revision] : behind) {
-    leases_.swap(kPrefix + hostname, revision, records.at(hostname)->text,
+    leases_.swap(key_of(hostname), revision, records.at(hostname)->text,
                  lifetime_.guard([this](const Result<Swapped>&) { renew_edition([](const Result<>&) {}); }));
   }
   if (records != *snapshot()) publish(std::move(records));
@@ -112,6 +112,19 @@ void Hostnames::take_list(const std::vector<Entry>& entries, const std::string& 
   ages_saved_at_ = now;
   if (std::string ages = ages_.to_save(now); !ages.empty()) ports_.save(kAgesFile, [ages] { return ages; });
 }
+
+void Hostnames::learn(const std::string& text) {
+  const Result<Exposure> news = decode_exposure(text);
+  if (!news) return;
+  if (const auto own = copy_of(news->hostname); own && own->changed_ns >= news->changed_ns) return;
+  Records records = *snapshot();
+  records[news->hostname] = std::make_shared<Record>(Record{*news, text});
+  ages_.see(*news, ports_.now());
+  edition_.reset();
+  publish(std::move(records));
+}
+
+std::string Hostnames::key_of(const std::string& hostname) { return kPrefix + hostname; }
 
 void Hostnames::publish(Records records) {
   const Snapshot next = std::make_shared<Records>(std::move(records));
@@ -143,20 +156,22 @@ Result<std::optional<Exposure>> Hostnames::latest(const std::string& hostname, c
 }
 
 void Hostnames::read(const std::string& hostname, Callback<std::optional<Exposure>> done) {
-  leases_.get(kPrefix + hostname,
+  leases_.get(key_of(hostname),
               lifetime_.guard([this, hostname, done = std::move(done)](const Result<Entry>& entry) {
                 done(entry.and_then([&](const Entry& stored) { return latest(hostname, stored); }));
               }));
 }
 
-void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Callback<> done) {
+void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Callback<Exposure> done) {
   next.changed_ns = std::max(ports_.wall_clock_ns(), last ? last->changed_ns + 1 : 0);
   const auto overtaken = fail(Errc::busy, "another command has just changed {}", next.hostname);
   const auto swapped = [=, this, done = std::move(done)](const Result<Swapped>& result) {
     if (!result) return done(pass_on(result));
-    result->done || result->now.value == encode(next) ? renew_edition(done) : done(overtaken);
+    if (!result->done && result->now.value != encode(next)) return done(overtaken);
+    learn(encode(next));
+    renew_edition([=](const Result<>& renewed) { done(renewed.map([&] { return next; })); });
   };
-  const std::string key = kPrefix + next.hostname;
+  const std::string key = key_of(next.hostname);
   leases_.get(key, lifetime_.guard([=, this](const Result<Entry>& entry) {
     if (!entry) return swapped(pass_on(entry));
     if (const auto now = latest(next.hostname, *entry); !now || *now != last) return swapped(overtaken);

@@ -45,7 +45,10 @@ class Hostnames {
   void refresh(Callback<> done);
   void read(const std::string& hostname, Callback<std::optional<Exposure>> done);
   // Writes `next` if the hostname's record is still `last`, which `read` gave. Errc::busy if it is not.
-  void replace(const std::optional<Exposure>& last, Exposure next, Callback<> done);
+  // Gives the record as it was written. Its VM must be told as well: see host/hostname_keeper.h.
+  void replace(const std::optional<Exposure>& last, Exposure next, Callback<Exposure> done);
+  void learn(const std::string& text);  // A record that came by another way, if it is later than the copy's.
+  static std::string key_of(const std::string& hostname);  // In the lease store.
 
  private:
   std::optional<Exposure> copy_of(const std::string& hostname) const;

@@ -58,8 +58,11 @@ FrontDoor::FrontDoor(const Services& services, IoThread& thread)
     : services_(services),
       thread_(thread),
       courier_(ports_of(services, thread.executor()), services.config.name, services.boot, wall_clock_ns()),
-      gateway_(thread.executor(), services.core, services.hostnames, courier_,
-               std::bind_front(&FrontDoor::reaches, this)),
+      keeper_(services),
+      gateway_(
+          thread.executor(), services.core, services.hostnames, courier_,
+          {std::bind_front(&FrontDoor::reaches, this), std::bind_front(&HostnameKeeper::look_up, &keeper_),
+           std::bind_front(tell_vm, std::cref(services))}),
       poller_(services.core) {}
 
 Result<> FrontDoor::open() {
@@ -127,8 +130,11 @@ void FrontDoor::poll() {
   });
   if (tls_) look_for_other_racks();
   services_.hostnames.refresh(lifetime_.guard([this](const Result<>& refreshed) {
-    if (refreshed) note_contact(store_answered_at_);
+    if (!refreshed) return;
+    note_contact(store_answered_at_);
+    keeper_.set_relay(std::nullopt);
   }));
+  keeper_.tell_own_vms();
   update_readiness();
   poller_.after(kPollEvery, [this] { poll(); });
 }
@@ -143,6 +149,10 @@ void FrontDoor::look_for_other_racks() {
   const auto count = [this, asked = others.size()](const std::map<HostId, HostReport>& answers) {
     if (!answers.empty()) note_contact(any_answered_at_);
     if (!answers.empty() && 2 * answers.size() >= asked) note_contact(most_answered_at_);
+    const auto relay =
+        std::ranges::find_if(answers, [](const auto& each) { return !each.second.lacks_lease_store; });
+    const bool needs_one = steady_now() - store_answered_at_ > kPollEvery * 3 / 2;
+    keeper_.set_relay(needs_one && relay != answers.end() ? std::optional(relay->first) : std::nullopt);
   };
   if (others.empty()) return note_contact(any_answered_at_);
   // No VM can have this name, so the answers are small.

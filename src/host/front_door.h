@@ -2,7 +2,7 @@
 #pragma once
 
 #include "gateway/gateway.h"
-#include "host/services.h"
+#include "host/hostname_keeper.h"
 #include "net/io_thread.h"
 
 namespace keel::host {
@@ -41,6 +41,7 @@ class FrontDoor {
   IoThread& thread_;
   gateway::Courier courier_;  // On that thread.
   std::optional<Tls> tls_;
+  HostnameKeeper keeper_;
   gateway::Gateway gateway_;
   Timer poller_;
   Time store_answered_at_ = kLongAgo;

@@ -30,6 +30,7 @@ keel_library(keel_protocol
     devices/debt_repeats.cc
     devices/debt_stray.cc
     devices/debts.cc
+    devices/hostname_table.cc
     devices/inbox.cc
     devices/inbox_notes.cc
     devices/inbox_tables.cc

@@ -101,6 +101,7 @@ class Node {
   const VmRecord* known_record(const std::string& name) const;
   // The lease store, less the VMs' records of one that has gone back (guarded_store.h).
   LeaseStore& leases();
+  void read_through(const HostId& host, std::string key, Callback<Entry> done);  // See store_detour.h.
   void check_lease_store(Callback<> done);  // Succeeds if it is in service.
   bool lease_store_is_old() const;          // As of the last check.
   bool awaits_lift() const;                 // Likewise.
@@ -137,6 +138,7 @@ class Node {
   void assign_client(const std::string& name, const std::string& client, const std::string& owner,
                      Callback<> done);
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
+  void settle_old_names(const std::string& name, Callback<> done);
   void list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done);
   void mark_for_rollout(const std::string& name, uint64_t revision, const std::optional<std::string>& base,

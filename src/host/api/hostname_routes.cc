@@ -2,6 +2,7 @@
 
 #include "gateway/hostnames.h"
 #include "host/api/forward.h"
+#include "host/hostname_keeper.h"
 
 namespace keel::host {
 namespace {
@@ -9,7 +10,8 @@ namespace {
 using gateway::Exposure;
 using Last = std::optional<Exposure>;
 
-// A command that changes a hostname in use returns when hosts that are well have polled.
+// A command that changes a hostname in use returns when hosts that are well have polled. Their handshakes
+// then ask for the right certificates, and below the tenth level no VM refuses a host that is behind.
 constexpr Duration kTimeToSpread = gateway::Hostnames::kPollEvery * 5 / 4;
 
 Json exposure_json(const Exposure& exposure) {
@@ -72,7 +74,9 @@ void read_last(const Services& services, const Exchange& exchange, const std::st
     read_record(services, last->vm, [=, &services](const Result<VmRecord>& record) {
       if (!record && record.error().code != Errc::not_found) return exchange.refuse(record.error());
       if (record && record->id == last->vm_id) return next(last);
-      const auto read_again = [=, &services] { services.hostnames.read(hostname, exchange.then(next)); };
+      const auto read_again = [=, &services](const Exposure&) {
+        services.hostnames.read(hostname, exchange.then(next));
+      };
       services.hostnames.replace(last, with_vm_deleted(*last), exchange.then(read_again));
     });
   }));
@@ -81,7 +85,7 @@ void read_last(const Services& services, const Exchange& exchange, const std::st
 void store(const Services& services, const Exchange& exchange, const Last& last, const Exposure& next) {
   if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
   const bool spreads = last && last->exposed && (!next.exposed || next.terms != last->terms);
-  services.hostnames.replace(last, next, exchange.then([=, &services] {
+  change_hostname(services, last, next, exchange.then([=, &services] {
     run_after(services.core, spreads ? kTimeToSpread : Duration{},
               [=] { exchange.reply(exposure_json(next)); });
   }));
@@ -125,7 +129,16 @@ void grant(const Services& services, const Exchange& exchange, const Wish& wish,
   const Result<Exposure> next =
       succeed(last, wanted, wish.accepts_repeats, last ? services.hostnames.deleted_for(*last) : Duration{});
   if (!next) return exchange.refuse(next.error());
-  wish.only_checks ? exchange.reply(exposure_json(*next)) : store(services, exchange, last, *next);
+  if (wish.only_checks) return exchange.reply(exposure_json(*next));
+  if (!last || last->vm_id == next->vm_id) return store(services, exchange, last, *next);
+  // Until its last VM knows, a host that is behind could bring the same new key there.
+  tell_vm(services, *last, [&services, exchange, last, next = *next](const Result<>& told) {
+    if (told) return store(services, exchange, last, next);
+    exchange.refuse(
+        fail(Errc::conflict, reason::kHostnameTaken,
+             "{} has not confirmed that it has lost {} ({}). Try again once it has a primary, or delete it",
+             last->vm, last->hostname, told.error().message));
+  });
 }
 
 void expose(const Services& services, const Exchange& exchange) {
@@ -169,7 +182,7 @@ void release_hostnames(const Services& services, VmId vm, std::function<void()> 
         own.push_back(record->exposure);
     }
     if (own.empty()) return done();
-    const auto count = [done, left = std::make_shared<size_t>(own.size())](const Result<>&) {
+    const auto count = [done, left = std::make_shared<size_t>(own.size())](const Result<Exposure>&) {
       if (--*left == 0) done();
     };
     for (const Exposure& each : own) services.hostnames.replace(each, with_vm_deleted(each), count);

@@ -199,6 +199,14 @@ void forget_client(const Services& services, const Exchange& original) {
   });
 }
 
+void settle_old_names(const Services& services, const Exchange& original) {
+  on_holder(services, original, [&services](const Exchange& exchange) {
+    const std::string& vm = exchange.names().vm;
+    const auto reply = [exchange, vm] { exchange.reply({{"vm", vm}}); };
+    services.node.settle_old_names(vm, while_holding<void>(services, exchange.then(reply)));
+  });
+}
+
 Json requests_json(const std::vector<OpenRequest>& list) {
   Json requests = Json::array();
   for (const OpenRequest& request : list) {
@@ -270,6 +278,7 @@ void add_inbox_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms/{vm}/inbox", on_core(services, list_clients), {"after"}});
   router.add({"POST", "/v1/vms/{vm}/inbox/{client}", on_core(services, assign_client), {"owner"}});
   router.add({"DELETE", "/v1/vms/{vm}/inbox/{client}", on_core(services, forget_client)});
+  router.add({"POST", "/v1/vms/{vm}/old-names-settled", on_core(services, settle_old_names)});
 }
 
 }  // namespace keel::host

@@ -55,14 +55,25 @@ Json trace_json(const std::string& vm, const HostId& primary, const KeyTrace& tr
           {"gap", or_null(trace.gap)}};
 }
 
-// With those that have gone out of use, since their keys live on.
+// The VM adds those that it has been told of, but may have lost one before it kept such notes.
 std::vector<std::string> hostnames_of(const gateway::Hostnames& hostnames, const std::string& vm) {
   std::vector<std::string> own;
   const gateway::Hostnames::Snapshot all = hostnames.snapshot();
   for (const auto& [hostname, record] : *all) {
-    if (record->exposure.vm == vm) own.push_back(hostname);
+    if (record->exposure.vm == vm || record->exposure.has_lost_keys) own.push_back(hostname);
   }
   return own;
+}
+
+std::string gap_in_hostnames(const gateway::Hostnames& hostnames, const KeyTrace& trace) {
+  const gateway::Hostnames::Snapshot all = hostnames.snapshot();
+  for (const TracedRequest& request : trace.requests) {
+    const auto record = all->find(request.hostname);
+    if (record != all->end() && record->second->exposure.has_lost_keys)
+      return request.hostname +
+             " has passed from one VM to another while keys were live, and each knows only its own";
+  }
+  return "";
 }
 
 void trace(const Services& services, const Exchange& original) {
@@ -71,7 +82,8 @@ void trace(const Services& services, const Exchange& original) {
     return original.refuse(fail(Errc::invalid, "key must have from 1 to {} bytes", kLongestKey));
   on_holder(services, original, [&services, key](const Exchange& exchange) {
     const std::string& vm = exchange.names().vm;
-    const auto reply = [&services, exchange, vm](const KeyTrace& found) {
+    const auto reply = [&services, exchange, vm](KeyTrace found) {
+      if (found.gap.empty()) found.gap = gap_in_hostnames(services.hostnames, found);
       exchange.reply(trace_json(vm, services.config.name, found));
     };
     services.node.trace_key(vm, key, hostnames_of(services.hostnames, vm),

@@ -2,6 +2,7 @@
 
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/limits.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -73,6 +74,15 @@ class JournalClients final : public Clients {
 };
 
 }  // namespace
+
+// No other owner can send under one of Keel's own names, or under an owner's entry for the common name.
+bool is_open_to_all(const std::string& name, const std::string& owner) {
+  return limits::valid_name(name) && !senders::is_keels(owner);
+}
+
+Floor ownerless_floor_for(const DeviceState& state, const std::string& name, const std::string& owner) {
+  return is_open_to_all(name, owner) ? inbox_notes::ownerless_floor(state) : Floor();
+}
 
 std::unique_ptr<Clients> clients_in_journal(Journal& journal, Clients::Spared spared) {
   return std::make_unique<JournalClients>(journal, std::move(spared));

@@ -42,6 +42,11 @@ class Clients {
   virtual void remove(const std::string& name) = 0;
 };
 
+// Whether another owner could send under the name too.
+bool is_open_to_all(const std::string& name, const std::string& owner);
+// For a name that the VM does not know. See inbox_notes::ownerless_floor.
+Floor ownerless_floor_for(const DeviceState& state, const std::string& name, const std::string& owner);
+
 std::unique_ptr<Clients> clients_in_journal(Journal& journal, Clients::Spared spared);
 
 }  // namespace keel

@@ -58,9 +58,11 @@ Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit,
              std::function<Version()> level)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
+      level_(std::move(level)),
       tables_(std::make_unique<InboxTables>(
           journal, InboxTables::Sources{now, std::move(random), std::bind_front(&Inbox::names_in_use, this),
-                                        after_commit_, std::move(level)})),
+                                        after_commit_, level_})),
+      hostnames_(journal),
       waiting_clients_(journal, {std::bind_front(&Inbox::is_past, this),
                                  [this](const RequestKey& key, const Awaited::Reply& reply) {
                                    if (!reply.place) file(key, reply.digest, reply.text);
@@ -214,6 +216,7 @@ Floor Inbox::floor_of(const std::string& entry, const std::string& owner) const 
   const Clients::Client* client = clients().find(entry);
   // The last differs only for the common name, whose entry of an older release was every owner's.
   return std::max({client != nullptr ? client->floor : clients().inherited_by(owner),
+                   client != nullptr ? Floor() : ownerless_floor_for(journal_.state(), entry, owner),
                    inbox_notes::forgotten_floor(journal_.state(), entry),
                    inbox_notes::forgotten_floor(journal_.state(), name_in(entry))});
 }
@@ -292,10 +295,13 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     answer(std::move(done), pass_on(own));
     return std::nullopt;
   }
+  const Result<> route = check_route(submission.came_by);
   if (submission.idempotency && !knows(key)) {
     if (!has_use_for(*submission.idempotency)) {
       submission.idempotency.reset();
     } else if (auto known = verdict(*submission.idempotency)) {
+      // Under outdated terms, a true repeat may seem to have other credentials.
+      if (!route && !*known && known->error().is(reason::kKeyMismatch)) *known = pass_on(route);
       answer(std::move(done), std::move(*known));
       return std::nullopt;
     }
@@ -321,6 +327,11 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   }
   if (request != open_.end()) {
     wait(request->second, {digest, std::move(done)});
+    return std::nullopt;
+  }
+  // Once this is committed, no try under its number can run any more.
+  if (!route) {
+    answer(std::move(done), pass_on(route));
     return std::nullopt;
   }
   if (closed.empty() && !suits_program(submission.body)) {
@@ -360,7 +371,8 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
                      submission.body.size(),
                      now_,
                      kLongAgo,
-                     http_guest::method_and_path(submission.body)},
+                     http_guest::method_and_path(submission.body),
+                     std::move(submission.came_by)},
        {digest, std::move(done)});
   return GuestRequest{last_ticket_, std::move(submission.client), submission.number,
                       std::move(submission.body), owner};
@@ -487,10 +499,16 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
     return as_answer(reply_to(key));
   }
   if (!is_too_old(key, floor_of(key.client, owner))) return std::nullopt;
+  const bool may_be_anothers = clients().find(key.client) == nullptr &&
+                               clients().inherited_by(owner) < key.number &&
+                               ownerless_floor_for(journal_.state(), key.client, owner) >= key.number;
   return fail(Errc::too_old,
               "the VM no longer knows whether number {} of client {} ran. It may have, and will not run now. "
-              "Before you send it under a new number, ask the guest or its bank whether it was done",
-              key.number, name_in(key.client));
+              "Before you send it under a new number, ask the guest or its bank whether it was done{}",
+              key.number, name_in(key.client),
+              may_be_anothers
+                  ? ". An older release may have retired this name: see `keel vm clients --old-names-settled`"
+                  : "");
 }
 
 std::optional<Result<std::string>> Inbox::verdict(const Idempotency& idempotency) const {
@@ -513,6 +531,13 @@ bool Inbox::has_use_for(const Idempotency& idempotency) const {
     return KeyTable::is_repeat(*open, idempotency);
   const std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency);
   return kept && KeyTable::is_repeat(kept->first, idempotency);
+}
+
+// Below the tenth level a later holder might run what this one has refused, beside the gateway's next try.
+Result<> Inbox::check_route(const std::optional<HostnameEdition>& came_by) const {
+  if (!came_by || !hostnames_.is_outdated(*came_by) || level_() < kTenthLevel) return {};
+  return fail(Errc::conflict, reason::kOutdatedRoute, "{} has changed since the gateway read its record",
+              came_by->hostname);
 }
 
 Result<> Inbox::check_room(const Submission& submission) const {
@@ -591,19 +616,25 @@ void Inbox::unload(const Open& request) {
 }
 
 void Inbox::withdraw_unsuited() {
-  std::vector<uint64_t> unsuited;
+  std::map<uint64_t, Error> unsuited;
   for (const auto& [owner, line] : waiting_) {
     for (const auto& [ticket, request] : line) {
-      if (!suits_program(request.body)) unsuited.push_back(ticket);
+      if (const Result<> route = check_route(open_.at(queued_.at(ticket)).came_by); !route) {
+        unsuited[ticket] = route.error();
+      } else if (!suits_program(request.body)) {
+        unsuited[ticket] = {Errc::unavailable, "the VM's new program has no HTTP port"};
+      }
     }
   }
-  for (const uint64_t ticket : unsuited) {
+  // An answer can bring the next request at once, so none is given before all are out.
+  std::vector<std::pair<Waiter, Error>> refused;
+  for (const auto& [ticket, error] : unsuited) {
     auto closed = open_.extract(unqueue(ticket));
     tables_->keys().withdraw(ticket);
     unload(closed.mapped());
-    for (Waiter& waiter : closed.mapped().waiters)
-      answer(std::move(waiter.done), fail(Errc::unavailable, "the VM's new program has no HTTP port"));
+    for (Waiter& waiter : closed.mapped().waiters) refused.emplace_back(std::move(waiter), error);
   }
+  for (auto& [waiter, error] : refused) answer(std::move(waiter.done), tl::unexpected(std::move(error)));
 }
 
 void Inbox::taken(const GuestRequest& request, Time now) {
@@ -636,7 +667,7 @@ void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
   unload(closed.mapped());
   inbox_notes::set_body_size(journal_, ticket, 0);
   waiting_clients_.record_lists();
-  tables_->keys().replied(ticket, reply);
+  tables_->keys().replied(ticket, reply, hostnames_);
   keep_reply(ticket, closed.key(), closed.mapped().digest, reply);
   // Those with another body were refused when it was taken.
   std::vector<Waiter>& waiters = closed.mapped().waiters;
@@ -777,6 +808,14 @@ Result<> Inbox::assign_client(const std::string& client, const std::string& owne
     if (known != nullptr) inbox_notes::set_reassigned(journal_, client, true);
     claim(client, owner);
   });
+}
+
+Result<> Inbox::settle_old_names() {
+  if (level_() < kNinthLevel)
+    return fail(Errc::conflict, reason::kOlderHost,
+                "names are retired without their holder until `keel host raise-level`");
+  inbox_notes::fix_ownerless_floor(journal_, {});
+  return {};
 }
 
 Result<> Inbox::remove_client(const std::string& client) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/devices/clients.h"
+#include "protocol/devices/hostname_table.h"
 #include "protocol/devices/waiting_clients.h"
 #include "protocol/wire/submission.h"
 #include "protocol/wire/version.h"
@@ -53,6 +54,7 @@ class Inbox {
         std::function<uint64_t()> random, std::function<Version()> level);
   ~Inbox();
   InboxTables& tables() const { return *tables_; }
+  HostnameTable& hostnames() { return hostnames_; }
   bool attempt(const std::function<void()>& reads) const;
   Wait wait_of(const Submission& submission) const;
   void prepare_change(const std::string& client) const;  // In an attempt.
@@ -88,7 +90,7 @@ class Inbox {
   bool has_ticket(uint64_t ticket) const { return queued_.contains(ticket) || is_open(ticket); }
   // Whether the present program can be given this body. One with a method or path needs an HTTP port.
   bool suits_program(std::string_view body) const;
-  // Refuses the waiting requests that it cannot be given.
+  // Refuses the waiting requests that it cannot be given, and those that came by an outdated route.
   void withdraw_unsuited();
   bool is_open(uint64_t ticket) const { return journal_.state().open.contains(ticket); }
   void replied(uint64_t ticket, std::optional<std::string> reply);
@@ -114,6 +116,7 @@ class Inbox {
   Result<ClientPage> list_clients(const std::string& after) const;
   Result<> assign_client(const std::string& client, const std::string& owner);
   Result<> remove_client(const std::string& client);  // Its replies and owner. Its numbers stay used.
+  Result<> settle_old_names();  // No other holder will repeat a request of a name that was retired.
 
   // Of a key's `client`. The owner is empty but for the name that every owner has.
   static std::pair<std::string, std::string> name_and_owner(const std::string& entry);
@@ -141,6 +144,7 @@ class Inbox {
     Time since;
     Time taken_at = kLongAgo;
     std::string request;  // As in OpenRequest.
+    std::optional<HostnameEdition> came_by;
   };
 
   struct Load {
@@ -173,6 +177,7 @@ class Inbox {
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,
                                              const std::string& owner) const;
   std::optional<Result<std::string>> verdict(const Idempotency& idempotency) const;
+  Result<> check_route(const std::optional<HostnameEdition>& came_by) const;
   Result<> check_room(const Submission& submission) const;
   const GuestRequest& next_in_line() const;
   std::optional<GuestRequest> stop_waiting(const std::string& owner, uint64_t ticket);
@@ -188,7 +193,9 @@ class Inbox {
 
   Journal& journal_;
   AfterCommit after_commit_;
+  std::function<Version()> level_;
   std::unique_ptr<InboxTables> tables_;
+  HostnameTable hostnames_;
   WaitingClients waiting_clients_;
   uint64_t last_ticket_;
   std::map<RequestKey, Open> open_;

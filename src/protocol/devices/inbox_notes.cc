@@ -2,6 +2,7 @@
 
 #include "protocol/limits.h"
 #include "protocol/state/notes.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -29,6 +30,10 @@ struct ReplacedNote {
 struct CalledNote {
   bool called = false;
 };
+struct OwnerlessNote {
+  bool is_fixed = false;
+  Floor floor;
+};
 struct FloorNote {
   Floor floor;
 };
@@ -38,6 +43,7 @@ struct FloorNote {
 KEEL_FIELDS(ReusedNote, (1, reused));
 KEEL_FIELDS(ReplacedNote, (1, copy));
 KEEL_FIELDS(CalledNote, (1, called));
+KEEL_FIELDS(OwnerlessNote, (1, is_fixed), (2, floor));
 KEEL_FIELDS(FloorNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
 KEEL_FIELDS(SizeNote, (1, size));
@@ -147,6 +153,26 @@ Floor inherited_floor(const DeviceState& state, const std::string& owner) {
 void raise_inherited_floor(Journal& journal, const std::string& owner, Floor floor) {
   if (floor > inherited_floor(journal.state(), owner))
     journal.record(as_note(extension::kInheritedFloor, owner, FloorNote{floor}));
+}
+
+Floor ownerless_floor(const DeviceState& state) {
+  if (const auto note = read_note<OwnerlessNote>(state, extension::kOwnerlessFloor); note.is_fixed)
+    return note.floor;
+  Floor highest;
+  // Nobody else can use a name of Keel's own senders.
+  const auto count = [&](const std::string& owner, Floor floor) {
+    if (!owner.starts_with(senders::kVm)) highest = std::max(highest, floor);
+  };
+  for (const std::string& owner : note_keys(state, extension::kInheritedFloor))
+    count(owner, inherited_floor(state, owner));
+  for (const auto& [owner, floor] : state.replies.clients().inherited()) count(owner, floor);
+  return highest;
+}
+
+void fix_ownerless_floor(Journal& journal, Floor floor) {
+  const auto note = read_note<OwnerlessNote>(journal.state(), extension::kOwnerlessFloor);
+  if (!note.is_fixed || note.floor != floor)
+    journal.record(as_note(extension::kOwnerlessFloor, "", OwnerlessNote{true, floor}));
 }
 
 bool is_name_reused(const DeviceState& state, VmId vm) {

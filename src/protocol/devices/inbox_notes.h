@@ -35,6 +35,11 @@ size_t count_forgotten(const DeviceState& state);
 Floor inherited_floor(const DeviceState& state, const std::string& owner);
 void raise_inherited_floor(Journal& journal, const std::string& owner, Floor floor);
 
+// The highest floor of the names that were retired without a note of their owner, as below the ninth level.
+// Any new name may be one of those, so it binds all clients. It is every floor until it has been fixed.
+Floor ownerless_floor(const DeviceState& state);
+void fix_ownerless_floor(Journal& journal, Floor floor);
+
 // As in the VM's record, which a rebuild of the lease store may have to make from the replicas alone.
 bool is_name_reused(const DeviceState& state, VmId vm);
 void note_name_reused(Journal& journal, VmId vm);

@@ -412,6 +412,11 @@ TEST_P(ShortLivedNames, GoOnWorkingAndShutOutNobody) {
   run_jobs([](uint64_t) { return kWest; });
   EXPECT_EQ(ask(kEast, "idle", 1), "run 1");
   EXPECT_EQ(ask(kWest, "idle", 2), "forbidden");
+  // The journal keeps no owner of a retired name.
+  if (!GetParam()) {
+    EXPECT_EQ(ask(kEast, "new", 1), "too_old");
+    ASSERT_TRUE(inbox->settle_old_names());
+  }
   EXPECT_TRUE(ask(kEast, "new", 1).starts_with("run"));
   EXPECT_TRUE(ask(kWest, "counter", 2).starts_with("run"));
 }
@@ -464,6 +469,27 @@ TEST_P(ShortLivedNames, StayTheirOwnersOnceRetired) {
   reload();
   EXPECT_EQ(ask(kEast, "returns", number), "too_old");
   EXPECT_TRUE(ask(kEast, "returns", kStart + jobs + 1).starts_with("run"));
+}
+
+TEST_P(ShortLivedNames, ThatWereRetiredWithoutTheirOwnerRunForNobody) {
+  if (!GetParam()) return;
+  level = kEighthLevel;
+  const uint64_t number = kStart + jobs / 5;
+  ask(kEast, "counter", 1);
+  ask(kWest, "desk", number);
+  run_jobs([](uint64_t) { return kWest; });
+  EXPECT_FALSE(inbox->settle_old_names());
+  level = kNinthLevel;
+  EXPECT_EQ(ask(kEast, "desk", number), "too_old");
+  EXPECT_TRUE(ask(kEast, "desk", kStart + jobs).starts_with("run"));
+  reload();
+  EXPECT_EQ(ask(kEast, "desk", number), "too_old");
+  for (const char* name : {"counter", "keel"}) EXPECT_TRUE(ask(kEast, name, 2).starts_with("run"));
+
+  EXPECT_EQ(ask(kEast, "new", 1), "too_old");
+  ASSERT_TRUE(inbox->settle_old_names());
+  reload();
+  EXPECT_TRUE(ask(kEast, "new", 1).starts_with("run"));
 }
 
 TEST_P(ShortLivedNames, LeaveNothingThatAnOlderHolderCouldMeet) {

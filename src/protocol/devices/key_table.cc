@@ -157,11 +157,16 @@ std::vector<std::string> KeyTable::take_closed() {
   return std::exchange(closed_ ? *closed_ : closed_.emplace(), {});
 }
 
-void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply) {
+void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply,
+                       const HostnameTable& hostnames) {
   const auto open = open_.find(ticket);
   if (open == open_.end()) return;
-  const auto& [key, fingerprint, lifetime, statuses, binding, held_for, address, caller, only_reads] =
-      open->second;
+  auto& [key, fingerprint, lifetime, statuses, binding, held_for, address, caller, only_reads] = open->second;
+  if (const HostnameTerms* now = hostnames.find(std::string_view(key).substr(0, key.find(' ')))) {
+    lifetime = std::clamp(now->key_lifetime, lifetime, kLongestLifetime);
+    std::erase_if(statuses,
+                  [now](uint32_t status) { return std::ranges::count(now->freeing_statuses, status) == 0; });
+  }
   // Only a forged export has open keys for which no room is held.
   const bool fits = table_.can_take(key.size() + sizeof(Head) + fingerprint.size() + binding.size() +
                                     (reply ? reply->size() : 0));

@@ -11,6 +11,7 @@
 // out.
 #pragma once
 
+#include "protocol/devices/hostname_table.h"
 #include "protocol/devices/key_takers.h"
 #include "protocol/limits.h"
 #include "protocol/state/key_clock.h"
@@ -47,7 +48,9 @@ class KeyTable {
   void admit(uint64_t ticket, Idempotency idempotency);
   void taken(uint64_t ticket);
   void withdraw(uint64_t ticket);  // It was not taken.
-  void replied(uint64_t ticket, const std::optional<std::string>& reply);
+  // The request may have waited across a change of release. So of its own terms and those that its hostname
+  // has now, the stricter count.
+  void replied(uint64_t ticket, const std::optional<std::string>& reply, const HostnameTable& hostnames);
   // The keys that have stopped being open since the last call. None are noted before the first.
   std::vector<std::string> take_closed();
 

@@ -124,6 +124,74 @@ TEST_F(Keys, LastForTheirLifetimeByTheVmsOwnClock) {
   EXPECT_EQ(pay("a", "other"), "run 2");
 }
 
+class Routes : public Keys {
+ protected:
+  Routes() { level = kTenthLevel; }
+
+  Submission by_edition(int64_t edition, const std::string& key, const std::string& fingerprint = "same") {
+    Submission submission = keyed("pay.example " + key, fingerprint);
+    submission.came_by = {"pay.example", edition};
+    return submission;
+  }
+
+  void learn(int64_t edition, Duration lifetime = 24h) {
+    inbox->hostnames().learn({{"pay.example", edition}, lifetime, {401}, "record"});
+  }
+
+  bool is_outdated(const Slot& slot) {
+    return outcome(slot) == "conflict" && slot->value().error().is(reason::kOutdatedRoute);
+  }
+};
+
+TEST_F(Routes, AnOutdatedOneGetsKnownAnswersAndRunsNothing) {
+  learn(1);
+  EXPECT_EQ(outcome(submit(by_edition(1, "a"))), "run 1");
+  learn(3);
+  learn(2);
+  reload();
+  EXPECT_EQ(outcome(submit(by_edition(2, "a"))), "run 1");
+  EXPECT_TRUE(is_outdated(submit(by_edition(2, "a", "other"))));
+  EXPECT_TRUE(is_outdated(submit(by_edition(2, "b"))));
+  EXPECT_EQ(outcome(submit(by_edition(3, "b"))), "run 2");
+  EXPECT_EQ(outcome(submit(by_edition(4, "c"))), "run 3");
+}
+
+TEST_F(Routes, ARequestThatWaitsIsSentBackWhenItsRouteChanges) {
+  const Slot waiting = submit(by_edition(1, "a"));
+  inbox->hold(std::exchange(queue, {}).at(0));
+  learn(2);
+  inbox->withdraw_unsuited();
+  EXPECT_TRUE(is_outdated(waiting));
+  EXPECT_EQ(outcome(submit(by_edition(2, "a"))), "run 1");
+}
+
+TEST_F(Routes, AreNotRefusedWhileAnOlderHolderCouldRunThem) {
+  level = kNinthLevel;
+  learn(2);
+  EXPECT_EQ(outcome(submit(by_edition(1, "a"))), "run 1");
+}
+
+TEST_F(Routes, ACopyHasItsOriginalsHostnamesButNotTheirTerms) {
+  learn(2);
+  vm = VmId{2};
+  reload();
+  EXPECT_EQ(outcome(submit(by_edition(1, "a"))), "run 1");
+  EXPECT_EQ(inbox->hostnames().all_hostnames(), std::vector<std::string>{"pay.example"});
+}
+
+TEST_F(Routes, AKeyIsKeptByTheStricterOfItsOwnTermsAndTheLatest) {
+  for (const char* key : {"401", "429"}) submit(by_edition(1, key));
+  for (const GuestRequest& request : queue) inbox->taken(request);
+  const std::vector<GuestRequest> taken = queue;
+  learn(2, 48h);
+  reload();
+  inbox->replied(taken.at(0).ticket, "HTTP/1.1 401 No\r\n\r\n");
+  inbox->replied(taken.at(1).ticket, "HTTP/1.1 429 No\r\n\r\n");
+  pass(47h);
+  EXPECT_EQ(outcome(submit(by_edition(2, "401"))), "run 1");
+  EXPECT_EQ(outcome(submit(by_edition(2, "429"))), "HTTP/1.1 429 No\r\n\r\n");
+}
+
 TEST_F(Keys, AFullRoomRefusesNewOnesAndForgetsNone) {
   after_reply.assign(20 * KiB, '.');
   const int first = fill("first ");

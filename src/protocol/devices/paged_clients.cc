@@ -237,11 +237,6 @@ const Clients::Client* PagedClients::find(const std::string& name) {
   return found != nullptr && !found->forgotten ? &found->client : nullptr;
 }
 
-// No other owner can send under one of Keel's own names, or under an owner's entry for the common name.
-bool PagedClients::is_open_to_all(const std::string& name, const std::string& owner) {
-  return limits::valid_name(name) && !senders::is_keels(owner);
-}
-
 Clients::Standing PagedClients::standing_of(const std::string& name, const std::string& owner) {
   if (retired_.empty() || !is_open_to_all(name, owner)) return Standing::free;
   if (retired_.is_anothers(print_of(name), owner)) return Standing::anothers;
@@ -333,7 +328,14 @@ void PagedClients::claim(const std::string& name, const std::string& owner) {
   Name* known = look_up(name);
   if (known == nullptr) {
     journal_.record(device::Claimed{name, owner});
-    return bring_in(name, owner);
+    bring_in(name, owner);
+    // A later holder could not tell it from a name that an older release let in.
+    Floor& floor = look_up(name)->client.floor;
+    if (const Floor least = ownerless_floor_for(journal_.state(), name, owner); least > floor) {
+      floor = least;
+      settle_soon();
+    }
+    return;
   }
   pass_from_owner(*known);
   // The name may have been this owner's before, and retired. One that never had an owner cannot have been.

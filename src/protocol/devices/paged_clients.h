@@ -127,7 +127,6 @@ class PagedClients final : public Clients {
   // paged_clients.cc
   // The owners that a floor binds together. VMs cannot number their calls above what clients have used.
   static std::string group_of(const std::string& owner);
-  static bool is_open_to_all(const std::string& name, const std::string& owner);
   static Filed parse(const Table::Entry& entry);
   static std::optional<ShareId> share_in(const Table::Entry& entry);  // Nothing for a name's record.
   static Name parse_name(const Table::Entry& entry);

@@ -233,6 +233,8 @@ void PagedClients::retire_some() {
   const std::span turn = std::span(names).last(std::min(names.size(), Table::kEntriesPerTurn));
   // An earlier holder may have known of the level before this one.
   const bool keeps_owners = level_() >= kNinthLevel || !retired_.empty();
+  if (keeps_owners)
+    inbox_notes::fix_ownerless_floor(journal_, inbox_notes::ownerless_floor(journal_.state()));
   Floor floor;
   const auto done = std::ranges::remove_if(turn, [&](const Idle& idle) {
     return spared.contains(idle.name.secret) || pages_.attempt([&] {

@@ -134,6 +134,7 @@ class TestInbox {
 
   bool moves_to_pages;
   Version level = kNinthLevel;
+  VmId vm{1};
   bool disk_reads = true;  // For upkeep.
   TestImage image;
   Journal journal = Journal::load({}).value();
@@ -154,6 +155,7 @@ class TestInbox {
         [this](std::function<void()> action) { held.push_back(std::move(action)); }, [this] { return clock; },
         [this] { return checkpoints + 1; }, [this] { return level; });
     inbox->tables().keys().grow_to(image.sizes);
+    inbox->hostnames().open(vm);
   }
 
   void supply() {

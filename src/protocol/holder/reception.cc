@@ -32,6 +32,7 @@ Reception::Reception(Tenure& tenure, OutputCommit& output, Hooks hooks)
           [this] { return context_.now(); }, [this] { return context_.ports.clock.random(); },
           [this] { return context_.level(); }) {
   inbox_.tables().keys().grow_to(tenure.meta().sizes);
+  inbox_.hostnames().open(tenure.meta().vm);
   tenure.activity.begin(tenure.generation());
   recall_open_requests();
 }
@@ -57,6 +58,7 @@ PageCache& Reception::pages() const { return inbox_.tables().pages(); }
 
 void Reception::submit(Submission submission, Callback<std::string> done,
                        std::function<bool()> caller_has_left) {
+  if (submission.terms) return learn_terms(std::move(submission), std::move(done));
   if (submission.idempotency)
     inbox_.tables().keys().grow_to(tenure_.meta().sizes);  // It may just have grown.
   const Inbox::Wait wait = try_submit(submission, done);
@@ -72,6 +74,20 @@ void Reception::submit(Submission submission, Callback<std::string> done,
   lobby_.add({std::move(attempt), refuse, bytes, wait, std::move(caller_has_left),
               waiting->idempotency ? waiting : nullptr});
   ask_for_pages();
+}
+
+void Reception::learn_terms(Submission question, Callback<std::string> done) {
+  if (question.vm_id != tenure_.meta().vm)
+    return done(fail(Errc::not_found, reason::kOtherVm, "{} is now another VM", question.vm));
+  // The import's end replaces the journal's whole state.
+  if (journal_.state().import.open) return done(fail(Errc::unavailable, "{}", hooks_.why_closed()));
+  const std::string hostname = question.terms->edition.hostname;
+  const bool is_news = inbox_.hostnames().learn(std::move(*question.terms));
+  const std::string known = encode_hostname_terms(*inbox_.hostnames().find(hostname));
+  // One that waits may have come from a caller who is now kept out, and the next release may rely on that.
+  if (is_news) inbox_.withdraw_unsuited();
+  output_.commit_change([done = std::move(done), known] { done(known); });
+  tenure_.wake();
 }
 
 Inbox::Wait Reception::try_submit(Submission& submission, Callback<std::string>& done) {
@@ -221,6 +237,7 @@ bool Reception::reading_hangs() const {
 void Reception::imported() {
   pages_from_ = tenure_.group.log().last().number;
   inbox_.imported();
+  inbox_.hostnames().open(tenure_.meta().vm);
 }
 
 void Reception::describe(VmStatus& status) const {

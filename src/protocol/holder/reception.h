@@ -36,6 +36,7 @@ class Reception final : public Device {
   void list_clients(const std::string& after, Callback<ClientPage> done);
   void assign_client(const std::string& client, const std::string& owner, Callback<> done);
   void forget_client(const std::string& client, Callback<> done);
+  void settle_old_names(Callback<> done);
   void list_requests(Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const RequestFilter& filter, Callback<size_t> done);  // Gives how many there were.
   bool needs_guest_at_rest() const { return !abandonments_.empty(); }
@@ -62,6 +63,7 @@ class Reception final : public Device {
   };
 
   void recall_open_requests();
+  void learn_terms(Submission question, Callback<std::string> done);
   Inbox::Wait try_submit(Submission& submission,
                          Callback<std::string>& done);  // Takes both, unless it waits.
   void admit(Submission submission, Callback<std::string> done);

@@ -62,8 +62,12 @@ void Reception::trace_key(const std::string& key, const std::vector<std::string>
                           const std::function<std::vector<TracedCall>()>& find_calls,
                           Callback<KeyTrace> done) {
   const auto trace = std::make_shared<KeyTrace>();
+  std::vector<std::string> all = inbox_.hostnames().all_hostnames();
+  std::ranges::copy(hostnames, std::back_inserter(all));
+  std::ranges::sort(all);
+  all.erase(std::ranges::unique(all).begin(), all.end());
   const auto reads = [=, this] {
-    *trace = {requests_with(key, hostnames), find_calls(), gap_in_record(journal_.state(), tenure_.record())};
+    *trace = {requests_with(key, all), find_calls(), gap_in_record(journal_.state(), tenure_.record())};
   };
   after_reading(reads, std::move(done), [this, trace](Callback<KeyTrace> answer) {
     output_.commit_change([answer = std::move(answer), trace] { answer(*trace); });
@@ -93,6 +97,11 @@ void Reception::forget_client(const std::string& client, Callback<> done) {
     if (removed) ties::forget(journal_, client);
     output_.commit_change(std::move(removed), std::move(answer));
   });
+}
+
+void Reception::settle_old_names(Callback<> done) {
+  if (journal_.state().import.open) return done(fail(Errc::conflict, "{}", hooks_.why_closed()));
+  output_.commit_change(inbox_.settle_old_names(), std::move(done));
 }
 
 std::vector<OpenRequest> Reception::unadmitted_requests() const {

@@ -149,6 +149,10 @@ const VmRecord* Node::known_record(const std::string& name) const {
 
 LeaseStore& Node::leases() { return parts_->context.leases; }
 
+void Node::read_through(const HostId& host, std::string key, Callback<Entry> done) {
+  parts_->context.leases.detour().get_through(host, std::move(key), std::move(done));
+}
+
 void Node::check_lease_store(Callback<> done) { parts_->context.leases.check({}, std::move(done)); }
 
 bool Node::lease_store_is_old() const {
@@ -305,6 +309,11 @@ void Node::assign_client(const std::string& name, const std::string& client, con
 void Node::forget_client(const std::string& name, const std::string& client, Callback<> done) {
   pass_to(if_leased(parts_->primary(name)), done,
           [&](Primary& primary) { primary.reception().forget_client(client, std::move(done)); });
+}
+
+void Node::settle_old_names(const std::string& name, Callback<> done) {
+  pass_to(if_leased(parts_->primary(name)), done,
+          [&](Primary& primary) { primary.reception().settle_old_names(std::move(done)); });
 }
 
 void Node::list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done) {

@@ -14,7 +14,7 @@ StoreDetour::StoreDetour(const Ports& ports)
 // A read goes both ways, which shows when the link is mended.
 void StoreDetour::get(std::string key, Callback<Entry> done) {
   if (is_in_use()) {
-    relay({.key = key}, [done](const Result<Swapped>& read) { done(read.map(&Swapped::now)); });
+    get_through(*relay_, key, done);
     done = [](const Result<Entry>&) {};
   }
   direct_.get(std::move(key), lifetime_.guard([this, done = std::move(done)](Result<Entry> entry) {
@@ -38,7 +38,8 @@ void StoreDetour::swap_and_read(std::vector<Entry> conditions, std::string key, 
   if (!is_in_use() || !value || !key.starts_with(kVmKeyPrefix))
     return direct_.swap_and_read(std::move(conditions), std::move(key), expected, std::move(value), keys,
                                  std::move(done));
-  relay({.key = std::move(key),
+  relay(*relay_,
+        {.key = std::move(key),
          .value = std::move(value),
          .expected = expected,
          .conditions = std::move(conditions)},
@@ -50,12 +51,17 @@ void StoreDetour::go_through(const HostId& host) {
   wanted_until_ = clock_.now() + kWantedFor;
 }
 
+void StoreDetour::get_through(const HostId& host, std::string key, Callback<Entry> done) {
+  relay(host, {.key = std::move(key)},
+        [done = std::move(done)](const Result<Swapped>& read) { done(read.map(&Swapped::now)); });
+}
+
 // The number is random, so that no answer to an earlier life's call passes for this one's.
-void StoreDetour::relay(StoreCall call, Callback<Swapped> done) {
+void StoreDetour::relay(const HostId& host, StoreCall call, Callback<Swapped> done) {
   call.number = clock_.random();
   call.cluster = cluster();
   relayed_[call.number] = {clock_.now() + kPatience, std::move(done)};
-  network_.send(*relay_, std::move(call));
+  network_.send(host, std::move(call));
 }
 
 // The caller checks the seal against its own etcd cluster, so no other may answer it.

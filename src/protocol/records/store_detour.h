@@ -25,6 +25,7 @@ class StoreDetour final : public LeaseStore {
   uint64_t cluster() const override { return direct_.cluster(); }
 
   void go_through(const HostId& host);  // For a moment, so call it for as long as it is needed.
+  void get_through(const HostId& host, std::string key, Callback<Entry> done);  // Just this once.
   // A detour was wanted, and the store itself has not answered since.
   bool link_is_cut() const { return relay_.has_value(); }
 
@@ -39,7 +40,7 @@ class StoreDetour final : public LeaseStore {
   };
 
   bool is_in_use() const { return relay_ && clock_.now() < wanted_until_; }
-  void relay(StoreCall call, Callback<Swapped> done);
+  void relay(const HostId& host, StoreCall call, Callback<Swapped> done);
 
   LeaseStore& direct_;
   Network& network_;

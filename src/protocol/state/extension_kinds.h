@@ -50,6 +50,8 @@ enum Kind : uint32_t {
   kCallerFence = 480,  // One for each VM that has called, by its name.
   kKeyTakers = 482,
   kLatestReplies = 881,
+  kOwnerlessFloor = 861,
+  kHostname = 860,  // One for each, by name.
 
   // The inbox's tables. An older holder must meet none of these.
   kTableLayout = 294,     // One for each table.

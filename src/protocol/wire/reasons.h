@@ -28,6 +28,8 @@ inline constexpr Reason kOtherPlan{"other_plan"};  // The accepted plan does not
 inline constexpr Reason kNoReplyInTime{"no_reply_in_time"};  // The VM has neither answered nor refused.
 inline constexpr Reason kHostnameTaken{"hostname_taken"};    // Another VM is exposed under it.
 inline constexpr Reason kKeysStillLive{"keys_still_live"};   // Those of the hostname's last VM.
+// The hostname's record has changed since the gateway read it. It says nothing of other tries with the key.
+inline constexpr Reason kOutdatedRoute{"outdated_route"};
 
 // Sites.
 inline constexpr Reason kNoSuchSite{"no_such_site"};

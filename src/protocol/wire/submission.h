@@ -40,6 +40,23 @@ struct Idempotency {
   bool only_reads = false;  // It keeps no key, but is a repeat if an earlier level has kept one for it.
 };
 
+// Which of a hostname's records a gateway has gone by.
+struct HostnameEdition {
+  std::string hostname;
+  int64_t changed_ns = 0;  // Rises with each change.
+};
+
+// What a VM must know of such a record. See devices/hostname_table.h.
+struct HostnameTerms {
+  HostnameEdition edition;
+  Duration key_lifetime{};
+  std::vector<uint32_t> freeing_statuses;
+  std::string record;  // All of it, for hosts whose copy is older. Empty if the VM had no room for it.
+};
+
+std::string encode_hostname_terms(const HostnameTerms& terms);
+HostnameTerms decode_hostname_terms(std::string bytes);  // Empty for the answer of a primary of 0.7.0.
+
 struct Submission {
   std::string vm;
   std::string client;
@@ -56,6 +73,9 @@ struct Submission {
   bool is_question = false;
   bool id_is_the_hosts = false;  // The client gave no `vm_id`, and the first host has filled it in.
   std::optional<Idempotency> idempotency;
+  std::optional<HostnameEdition> came_by;  // A gateway of 0.7.0 does not say.
+  // With a question, which the VM then answers with the latest terms that it has, once they are committed.
+  std::optional<HostnameTerms> terms;
   // Not sent. What an earlier try with its key was answered, which need not cross a link again.
   Bytes reply_at_hand;
 

@@ -91,11 +91,14 @@ KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Awaits, (1, session), (2, serial), (3, numbers));
 KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_statuses), (480, binding),
             (481, held_for), (482, address), (483, caller), (484, only_reads));
+KEEL_FIELDS(HostnameEdition, (1, hostname), (2, changed_ns));
+// An older primary answers these with a Numbering, so the two share no number.
+KEEL_FIELDS(HostnameTerms, (860, edition), (861, key_lifetime), (862, freeing_statuses), (863, record));
 template <>
 inline constexpr size_t protobuf::kNumberedFields<Submission> = boost::pfr::tuple_size_v<Submission> - 1;
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
             (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
-            (294, idempotency));
+            (294, idempotency), (860, came_by), (861, terms));
 KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number), (480, name_reused));
 KEEL_FIELDS(CallId, (1, generation), (2, number));
 KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after),
