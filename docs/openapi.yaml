@@ -877,6 +877,7 @@ paths:
       description: >-
         The VM needs a `key_room_mib` first. `client_ca` is PEM. With `check`, nothing is changed.
         A setting that is left out stays as it was for this VM and hostname.
+        This and `unexpose` give 504 if the change is recorded but the VM has not confirmed it. Repeat the call then.
       parameters:
         - &hostname {name: hostname, in: query, required: true, schema: {type: string, maxLength: 254}}
         - {name: accept_repeats, in: query, schema: {type: boolean}}

@@ -221,6 +221,35 @@ def test_an_exposure_can_ask_for_a_certificate(steady_cluster, program, web, tmp
     assert "Keel-Client-Subject" not in web.ask(tls=alice).json()["head"]
 
 
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_caller_from_before_the_authority_is_asked_for_its_certificate(web, tmp_path, version):
+    root = certify(tmp_path, "root")
+    tls = client_of(web.cluster, tmp_path, "alice", "root")
+    tls.check_hostname, tls.maximum_version = False, version
+
+    def open_line(session=None):
+        line = http.client.HTTPConnection(web.hostname)
+        line.sock = tls.wrap_socket(socket.create_connection((web.cluster.ip("h1"), PORT)),
+                                    server_hostname=web.hostname, session=session)
+        return closing(line)
+
+    def get(line):
+        line.request("GET", "/")
+        return read(line.getresponse())
+
+    with open_line() as old:
+        assert get(old).status == 200
+        session = old.sock.session
+        with open_line(session) as resumed:
+            assert resumed.sock.session_reused
+        web.cluster.keel("vm", "expose", web.name, web.hostname, "--client-ca", root)
+        turned_away = get(old)
+        assert refusal(turned_away)[:2] == (421, "misdirected")
+        assert turned_away.headers["Connection"] == "close"
+    with open_line(session) as new:
+        assert "Keel-Client-Subject: CN=alice" in get(new).json()["head"]
+
+
 def test_a_hostname_passes_on_only_if_its_keys_cannot_run_again(steady_cluster, program):
     cluster, first = steady_cluster, Web(steady_cluster, program)
     create = ["vm", "create", "heir", "--program", program, "--http", 8080, "--expose", first.hostname]

@@ -73,6 +73,11 @@ def test_a_stranger_with_many_names_fills_the_room_but_repeats_nothing(steady_cl
     assert (pay("before").status, pay("before").body) == (200, before.body)
     runs = web.runs()
     assert runs["before"] == 1 and "after" not in runs
+    # One address cannot do that to the others.
+    with connect(steady_cluster) as elsewhere:
+        elsewhere.source_address = ("127.0.0.9", 0)
+        elsewhere.request("POST", "/", headers=key("elsewhere", Host=web.hostname))
+        assert elsewhere.getresponse().status == 200
 
 
 def test_status_names_a_vm_whose_room_for_keys_is_full(steady_cluster, start):  # noqa: F811

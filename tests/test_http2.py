@@ -35,6 +35,8 @@ def test_the_client_reads_the_programs_own_response(web):  # noqa: F811
     raw = b"HTTP/1.1 402 Pay Up\r\nSet-Cookie: a=1\r\nKeep-Alive: 5\r\nSet-Cookie: b=2\r\n\r\nhi"
     assert through_gateway(web, f"/?raw={raw.hex()}", "-i") == (
         b"HTTP/2 402 \r\nset-cookie: a=1\r\nset-cookie: b=2\r\ncontent-length: 2\r\n\r\nhi")
+    quoting = b"HTTP/1.1 200 OK\r\nX-Reference: ab\x1dcd\r\n\r\n"
+    assert b"x-reference: ab cd\r\n" in through_gateway(web, f"/?raw={quoting.hex()}", "-i")
     sized = b"HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\n"
     assert through_gateway(web, f"/?raw={sized.hex()}", "-I") == b"HTTP/2 200 \r\ncontent-length: 7\r\n\r\n"
 

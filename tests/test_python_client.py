@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -148,6 +149,7 @@ def test_refusals_have_types_and_leave_the_key_free(teller, tmp_path):
         inbox = client.inbox("teller", "typed", journal=tmp_path / "journal")
         for error, send in [(TooLarge, lambda: inbox.send(b"x" * 70_000, key="a")),
                             (Invalid, lambda: inbox.send("count")),
+                            (Invalid, lambda: inbox.send("count", key=uuid.uuid4())),
                             (Invalid, lambda: client.inbox("teller", "a/b c\r\n").send("count")),
                             (Invalid, lambda: client.call("GET", "/healthz HTTP/1.1\r\n")),
                             (Forbidden, lambda: client.inbox("other", "typed").send("count")),

@@ -105,6 +105,9 @@ class Inbox:
         return Request(0, as_bytes(body), key, vm=self._vm, client=self._client)
 
     def _start(self, request: Request, timeout: float, to_wait: bool) -> Future[bytes]:
+        # SQLite would fail on any other, which the journal must take for damage.
+        if not isinstance(request.key, str | int | float | bytes | None):
+            raise Invalid(f"a key is text, so give str(key) in place of a {type(request.key).__name__}")
         deadline = time.monotonic() + timeout
         try:
             if to_wait:

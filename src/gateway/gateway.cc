@@ -10,21 +10,6 @@
 namespace keel::gateway {
 namespace {
 
-// Large requests may take half, so that slow uploads shut out no small request.
-constexpr uint64_t kMostHeldBytes = 512 * MiB;
-
-// What one request holds, until its response has left.
-struct Place {
-  const std::shared_ptr<std::atomic<uint64_t>> all;
-  uint64_t own = 0;
-
-  void hold(uint64_t bytes) {
-    own += bytes;
-    *all += bytes;
-  }
-  ~Place() { *all -= own; }
-};
-
 bool asks_if_ready(const HttpRequest& request) {
   return std::string_view(request.target).substr(0, request.target.find('?')) == "/readyz";
 }
@@ -65,12 +50,14 @@ struct Gateway::Call {
 };
 
 Result<> Gateway::listen(const Address& address, const Tls& tls, size_t connections) {
-  HttpServerOptions options{.listen = address,
-                            .handler = std::bind_front(&Gateway::handle, this),
-                            .body_limit = [](const HttpRequest&) { return limits::kGatewayBody; },
-                            .admit = [this](const HttpRequest&, uint64_t size) { return admit(size); },
-                            .word_refusal = word_refusal,
-                            .max_connections = connections};
+  most_open_ = connections;
+  HttpServerOptions options{
+      .listen = address,
+      .handler = std::bind_front(&Gateway::handle, this),
+      .body_limit = [](const HttpRequest&) { return limits::kGatewayBody; },
+      .admit = [this](const HttpRequest&, uint64_t size) { return bodies_->take(size); },
+      .word_refusal = word_refusal,
+      .max_connections = connections};
   return HttpServer::start(own_, tls, std::move(options)).map([this](auto server) {
     server_ = std::move(server);
   });
@@ -80,14 +67,6 @@ Result<> Gateway::listen(const Address& address, const Tls& tls, size_t connecti
 bool Gateway::asks_for_certificate(std::string_view server_name) const {
   const auto exposure = hostnames_.find(parse_hostname(server_name).value_or(""));
   return !exposure || !exposure->terms.client_ca.empty();
-}
-
-Result<std::shared_ptr<void>> Gateway::admit(uint64_t large_body) {
-  if (*held_bytes_ + large_body > (large_body > 0 ? kMostHeldBytes / 2 : kMostHeldBytes))
-    return fail(Errc::busy, "this host holds too many large requests and responses");
-  const std::shared_ptr<Place> place(new Place{held_bytes_});
-  place->hold(large_body);
-  return place;
 }
 
 void Gateway::handle(HttpRequest request, HttpRespond respond) {
@@ -144,11 +123,23 @@ void Gateway::route(const CallPointer& call, Copy copy) {
   if (!exposure) return call->refuse(404, "not-exposed", "no service has this hostname");
   const auto certificate = check_caller(*exposure, *request.stranger);
   if (!certificate && copy == Copy::as_it_is) return refresh_and_route(call);
+  // The connection is older than the setting, or was opened for another hostname.
+  if (!certificate && !request.stranger->was_asked) {
+    HttpResponse response =
+        refusal(421, "misdirected", "this hostname needs a certificate: open a new connection to it",
+                call->earlier_tries);
+    response.is_last = true;
+    return call->respond(std::move(response));
+  }
   if (!certificate) return call->refuse(403, "forbidden", certificate.error().message);
+  if (!has_room_for(exposure->vm_id))
+    return call->refuse(503, "busy", "too many requests are waiting for the service");
   auto idempotency = idempotency_of(request, *exposure, *certificate);
   if (!idempotency) return call->refuse(400, "invalid", idempotency.error().message);
 
   call->came_by = exposure;
+  ++delivering_;
+  ++delivering_to_[exposure->vm_id];
   Submission submission{.vm = exposure->vm,
                         .vm_id = exposure->vm_id,
                         .idempotency = std::move(*idempotency),
@@ -197,7 +188,16 @@ Result<std::optional<ClientCertificate>> Gateway::check_caller(const Exposure& e
   });
 }
 
+// Requests for a stalled VM stay open, even if their callers leave. The last quarter is for the other VMs.
+bool Gateway::has_room_for(VmId vm) const {
+  if (delivering_ < most_open_ / 4 * 3) return true;
+  const auto own = delivering_to_.find(vm);
+  return own == delivering_to_.end() || own->second < most_open_ / 16;
+}
+
 void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
+  --delivering_;
+  if (--delivering_to_.at(call->came_by->vm_id) == 0) delivering_to_.erase(call->came_by->vm_id);
   const bool vm_has_gone = !delivery.reply && delivery.reply.error().code == Errc::not_found;
   if (vm_has_gone && !delivery.may_have_run && copy == Copy::as_it_is) return refresh_and_route(call);
   if (!delivery.reply && delivery.reply.error().is(reason::kOutdatedRoute)) {
@@ -206,9 +206,12 @@ void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
   }
   HttpResponse response =
       response_for(std::move(delivery), call->request.method == "HEAD", call->earlier_tries);
-  if (const auto place = call->request.place.lock())
-    static_cast<Place*>(place.get())->hold(response.body.size());
+  const HttpRequest& request = call->request;
+  const auto place = request.place.lock();
+  BodyRoom::Response held{response.body.size(), request.stranger.get(), is_safe_to_repeat(request),
+                          request.cut_off};
   call->respond(std::move(response));
+  if (place) bodies_->add_response(place, std::move(held));
 }
 
 }  // namespace keel::gateway

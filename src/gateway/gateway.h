@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "gateway/body_room.h"
 #include "gateway/hostnames.h"
 #include "gateway/messages.h"
 
@@ -41,15 +42,16 @@ class Gateway {
   // Of the hostname's record, since the request came.
   enum class Copy : uint8_t { as_it_is, refreshed, unrefreshable };
   struct Call;
+  static constexpr uint64_t kMostHeldBytes = 512 * MiB;
   using CallPointer = std::shared_ptr<Call>;
 
-  Result<std::shared_ptr<void>> admit(uint64_t large_body);
   void handle(HttpRequest request, HttpRespond respond);
   void check(const HttpRequest& request, HttpRespond respond);
   void route(const CallPointer& call, Copy copy);
   void refresh_and_route(const CallPointer& call);
   void catch_up_and_route(const CallPointer& call);
   Result<std::optional<ClientCertificate>> check_caller(const Exposure& exposure, const Stranger& caller);
+  bool has_room_for(VmId vm) const;
   void answer(const CallPointer& call, Copy copy, Delivery delivery);
 
   const Executor own_;
@@ -60,8 +62,10 @@ class Gateway {
   std::atomic<Readiness> readiness_ = Readiness::unfit;
   std::atomic<bool> closed_ = false;
   std::atomic<size_t> open_ = 0;
-  // Of the bodies that it holds. A request can outlive the gateway.
-  const std::shared_ptr<std::atomic<uint64_t>> held_bytes_ = std::make_shared<std::atomic<uint64_t>>();
+  const std::shared_ptr<BodyRoom> bodies_ = std::make_shared<BodyRoom>(kMostHeldBytes);
+  size_t most_open_ = 0;
+  size_t delivering_ = 0;
+  std::map<VmId, size_t> delivering_to_;
   std::map<std::string, ClientAuthority> authorities_;  // By their PEM.
   std::unique_ptr<HttpServer> server_;
 };

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/body_room.h"
 #include "gateway/hostnames.h"
 #include "gateway/idempotency.h"
 #include "gateway/messages.h"
@@ -282,6 +283,28 @@ TEST(GatewayRequest, AWholeUrlGivesTheHostname) {
     EXPECT_EQ(request.target, path);
     EXPECT_EQ(request.fields, (HttpFieldList{{"Host", "Pay.example:8"}}));
   }
+}
+
+TEST(BodyRoom, TheConnectionWithMostUnreadMakesWayAndLosesLastWhatItCannotFetchAgain) {
+  const auto room = std::make_shared<BodyRoom>(8 * MiB);
+  std::vector<std::shared_ptr<void>> places;
+  std::vector<std::string> cut_off;
+  const auto respond = [&](const int& connection, bool can_be_fetched_again, const std::string& name) {
+    room->add_response(
+        places.emplace_back(room->take(0).value()),
+        {MiB, &connection, can_be_fetched_again, [&cut_off, name] { cut_off.push_back(name); }});
+  };
+  const int slow = 0;
+  const int frozen = 0;
+  respond(slow, true, "slow");
+  respond(frozen, false, "unique");
+  for (int i = 0; i < 7; ++i) respond(frozen, true, std::to_string(i));
+  EXPECT_THAT(cut_off, ElementsAre("0", "1"));
+  const auto upload = room->take(4 * MiB);
+  EXPECT_TRUE(upload);
+  EXPECT_THAT(cut_off, ElementsAre("0", "1", "2", "3", "4", "5"));
+  EXPECT_FALSE(room->take(MiB));
+  EXPECT_TRUE(room->take(0));
 }
 
 TEST(Exposure, AHostnameIsFreeOnceItsLongestKeysHaveOutlivedTheirVm) {

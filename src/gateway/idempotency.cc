@@ -64,6 +64,10 @@ Ran earlier_tries_of(const HttpRequest& request) {
   return only_reads(request) || values_of(request, "Idempotency-Key").empty() ? Ran::no : Ran::maybe;
 }
 
+bool is_safe_to_repeat(const HttpRequest& request) {
+  return only_reads(request) || earlier_tries_of(request) == Ran::maybe;
+}
+
 Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
                                                   const std::optional<ClientCertificate>& certificate) {
   const std::vector<std::string_view> keys = values_of(request, "Idempotency-Key");

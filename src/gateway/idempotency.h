@@ -12,4 +12,6 @@ Ran earlier_tries_of(const HttpRequest& request);
 Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
                                                   const std::optional<ClientCertificate>& certificate);
 
+bool is_safe_to_repeat(const HttpRequest& request);  // It only reads, or has a key.
+
 }  // namespace keel::gateway

@@ -112,7 +112,7 @@ bool has_two_backups(const VmStatus& vm, const HostId& self) {
 }
 
 // A request's sockets, TLS and HTTP cost about twice what the core spends on it.
-IoThread client_thread() { return IoThread("keel-clients", EventLoop::Works::in_team); }
+IoThread client_thread() { return IoThread("keel-clients", EventLoop::Works::for_outsiders); }
 
 // CLOCK_MONOTONIC runs for as long as the machine's boot lasts.
 uint64_t name_of_clock(const HostId& host) {
@@ -521,7 +521,7 @@ class Daemon : Observer {
   // In this order because jobs that never ran hold unanswered requests, which need the API's context.
   std::array<IoThread, 3> clients_{client_thread(), client_thread(), client_thread()};
   IoThread api_{"keel-api", EventLoop::Works::in_team};
-  IoThread gateway_{"keel-gateway", EventLoop::Works::in_team};
+  IoThread gateway_{"keel-gateway", EventLoop::Works::for_outsiders};
   IoThread wire_{"keel-wire", EventLoop::Works::in_team};
   IoThread packets_{"keel-packets", EventLoop::Works::in_team};
   IoThread files_{"keel-files"};

@@ -1,7 +1,7 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
 
 keel_library(keel_net
-  SOURCES address.cc descriptors.cc event_loop.cc io_thread.cc names.cc poller.cc socket.cc tcp.cc tcp_health.cc timer.cc
+  SOURCES address.cc descriptors.cc event_loop.cc io_thread.cc names.cc poller.cc socket.cc stream_budget.cc tcp.cc tcp_health.cc timer.cc
           certificate_sharing.cc certificates.cc expiry.cc fast_gcm.cc identity.cc revocations.cc tls.cc tls_dial.cc tls_stream.cc
           handshake_ration.cc http2_client.cc http2_link.cc http2_session.cc
           http_client.cc http_intake.cc http_pool.cc http_server.cc http_session.cc http_wire.cc

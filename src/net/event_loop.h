@@ -19,6 +19,9 @@ class EventLoop {
     alone,  // Only the thread in `run` runs its handlers, and they may block.
     // No handler of the team blocks, or waits for a loop of the team to end.
     in_team,
+    // No handler blocks either, but outsiders decide how long a turn takes. So it keeps to its own thread,
+    // where it cannot hold up the leader.
+    for_outsiders,
     as_leader,  // In the team. Of several that run at once, the first leads.
   };
 
@@ -39,7 +42,8 @@ class EventLoop {
   void stop();  // From any thread.
 
   // From outside its handlers: waits for the present one, and runs the tasks that are posted and then
-  // `function` on this thread. Only for a loop in a team, and never between two loops in both directions.
+  // `function` on this thread. Only for a loop whose handlers do not block, and never between two loops in
+  // both directions.
   void call(const std::function<void()>& function);
 
   class State;

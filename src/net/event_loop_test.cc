@@ -58,6 +58,14 @@ TEST(EventLoop, ALoopThatWorksAloneKeepsItsThread) {
   for (int round = 0; round < 1000; ++round) ASSERT_EQ(runner_of_a_task(loner), own);
 }
 
+TEST(EventLoop, SoDoesOneThatServesOutsiders) {
+  const IoThread leader("leader", Works::as_leader);
+  const IoThread exposed("exposed", Works::for_outsiders);
+  const std::thread::id own = runner_of_a_task(exposed);
+  for (const char* name : {"first", "second"}) await_joining(IoThread(name, Works::in_team), leader);
+  for (int round = 0; round < 1000; ++round) ASSERT_EQ(runner_of_a_task(exposed), own);
+}
+
 TEST(EventLoop, ABusyMemberIsSentBackAndJoinsAgainOnceItIsQuiet) {
   std::promise<void> left;
   std::function<void()> again;

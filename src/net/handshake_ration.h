@@ -16,7 +16,7 @@ class HandshakeRation {
  public:
   static constexpr size_t kFreeConnections = 256;
   static constexpr Duration kBetween = 2ms;  // A fraction of a processor.
-  // The last would wait as long as clients usually do. It is better told at once, by a close.
+  // Beyond this, the oldest of the longest line is closed. It has waited as long as clients usually do.
   static constexpr size_t kMostWaiting = 512;
 
   // The connection counts for its address while `share` exists, which any thread may drop.
@@ -27,12 +27,25 @@ class HandshakeRation {
   void take(std::unique_ptr<Socket> socket);
 
  private:
+  struct Caller {
+    std::unique_ptr<Socket> socket;
+    std::shared_ptr<void> share;
+  };
+  struct Line {
+    std::deque<Caller> waiting;  // Never empty.
+    uint64_t turns = 0;
+  };
+  using Lines = std::map<std::string, Line>;  // By address.
+
+  Caller leave(Lines::iterator line, bool oldest);
   void admit_next();
 
   const Admit admit_;
   std::map<std::string, std::weak_ptr<void>> shares_;  // By address.
   size_t tidy_at_ = 0;
-  std::deque<std::pair<std::unique_ptr<Socket>, std::shared_ptr<void>>> waiting_;
+  Lines lines_;
+  size_t waiting_ = 0;
+  std::string last_address_;
   Time next_turn_ = kLongAgo;
   Timer timer_;
 };

@@ -29,6 +29,7 @@ struct HttpResponse {
   HttpBodySource stream;  // For a server: sent in place of `body`.
   // For a server: the status line and all the fields but Connection, in place of those that it would write.
   std::string head;
+  bool is_last = false;  // For a server: the connection takes no further request.
   // For a server of HTTP/1.1: it sends nothing, and gives the connection to this, with its socket detached.
   std::function<void(std::unique_ptr<TlsStream>)> take_over;
 };

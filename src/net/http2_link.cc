@@ -18,6 +18,9 @@ constexpr size_t kFrameHead = 9;
 // The owners take bodies as they come, and bound them. So the windows need only keep a long link full.
 constexpr int32_t kStreamWindow = 8 * MiB;
 constexpr int32_t kConnectionWindow = 64 * MiB;
+// The library ends the connection at a longer field, so a client must refuse such a request by itself. This
+// counts 32 bytes for each field, and is well above the server's own limit, for which it gives 431.
+constexpr uint32_t kLongestFieldList = 64 * KiB;
 // Only a peer that asks and never reads can make so many frames wait.
 constexpr size_t kMostUnsentFrames = 16384;
 
@@ -75,6 +78,7 @@ struct Http2Callbacks {
 
   static int on_field(nghttp2_session*, const nghttp2_frame* frame, const uint8_t* name, size_t name_size,
                       const uint8_t* value, size_t value_size, uint8_t, void* user) {
+    link_of(user).unpacked_ += name_size + value_size;
     link_of(user).owner_.on_field(frame->hd.stream_id, text_of(name, name_size),
                                   without_blanks(text_of(value, value_size)));
     return 0;
@@ -165,10 +169,13 @@ Http2Link::Http2Link(TlsStream& stream, End end, Owner& owner, uint32_t stream_l
       heard_at_(steady_now()),
       drained_at_(kLongAgo) {
   using Setting = nghttp2_settings_entry;
-  const std::array settings{Setting{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow},
-                            end == End::server
-                                ? Setting{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, stream_limit}
-                                : Setting{NGHTTP2_SETTINGS_ENABLE_PUSH, 0}};
+  std::vector settings{Setting{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow}};
+  if (end == End::server) {
+    settings.push_back({NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, stream_limit});
+    settings.push_back({NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, kLongestFieldList});
+  } else {
+    settings.push_back({NGHTTP2_SETTINGS_ENABLE_PUSH, 0});
+  }
   nghttp2_submit_settings(session_.get(), NGHTTP2_FLAG_NONE, settings.data(), settings.size());
   nghttp2_session_set_local_window_size(session_.get(), NGHTTP2_FLAG_NONE, 0, kConnectionWindow);
   write_soon();
@@ -212,6 +219,7 @@ void Http2Link::send_piece(Http2Id id, Bytes piece) {
 
 void Http2Link::reset(Http2Id id, Http2Code code) {
   nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, id, static_cast<uint32_t>(code));
+  if (const auto unsent = outgoing_.find(id); unsent != outgoing_.end()) unsent->second = {{}, false};
   write_soon();
 }
 
@@ -224,6 +232,13 @@ void Http2Link::limit_streams(uint32_t most) {
 // The library would let a PING overtake frames that wait, so it gets this one only when there are none.
 void Http2Link::ping(std::function<void()> answered) {
   unsent_pings_.push_back(std::move(answered));
+  write_soon();
+}
+
+void Http2Link::take_no_more() {
+  nghttp2_submit_goaway(session_.get(), NGHTTP2_FLAG_NONE,
+                        nghttp2_session_get_last_proc_stream_id(session_.get()), NGHTTP2_NO_ERROR, nullptr,
+                        0);
   write_soon();
 }
 
@@ -248,6 +263,7 @@ void Http2Link::read() {
   const Time began = steady_now();
   Result<size_t> got;
   size_t taken = 0;
+  unpacked_ = 0;  // One byte can name a field of thousands.
   do {
     std::array<char, kReadPiece> piece;
     got = stream_.read(piece);
@@ -257,7 +273,7 @@ void Http2Link::read() {
     const ssize_t used =
         nghttp2_session_mem_recv(session_.get(), reinterpret_cast<const uint8_t*>(piece.data()), *got);
     if (used < 0) got = fail(Errc::invalid, "malformed HTTP/2: {}", nghttp2_strerror(static_cast<int>(used)));
-  } while (got && taken < kBytesPerTurn);
+  } while (got && taken < kBytesPerTurn && unpacked_ < 4 * kBytesPerTurn);
   if (!got) return fail_with(got.error());
   if (nghttp2_session_get_outbound_queue_size(session_.get()) > kMostUnsentFrames)
     return fail_with({Errc::busy, "the peer does not read"});

@@ -65,7 +65,8 @@ class Http2Link {
   void limit_streams(uint32_t most);
   // `answered` runs like `on_field`, once the peer has read all that was sent before.
   void ping(std::function<void()> answered);
-  void say_goodbye();  // Tells the peer which streams were never looked at. Destroy the link next.
+  void take_no_more();  // Of a client's requests. The link ends once those that it has are answered.
+  void say_goodbye();   // Tells the peer which streams were never looked at. Destroy the link next.
 
   bool takes_requests() const;
   bool is_backed_up() const { return is_backed_up_; }  // The kernel has not taken all that was sent.
@@ -96,6 +97,7 @@ class Http2Link {
   std::vector<std::function<void()>> unsent_pings_;
   boost::unordered_flat_map<uint64_t, std::vector<std::function<void()>>> pings_;
   uint64_t last_ping_ = 0;
+  size_t unpacked_ = 0;  // Bytes of fields, in this turn.
   bool write_is_due_ = false;
   bool is_backed_up_ = false;
   bool is_broken_ = false;

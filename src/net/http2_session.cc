@@ -7,20 +7,19 @@
 namespace keel {
 namespace {
 
-// No more than a VM takes, so a client with one connection is never refused as busy.
-constexpr size_t kMostCredit = 1024;
-// RFC 9113 recommends no less, and clients assume it until they have the server's settings.
-constexpr size_t kLeastCredit = 100;
-constexpr size_t kCreditSteps = 8;
-constexpr Duration kBetweenCredits = 10ms;
-
+constexpr size_t kHandledPerTurn = 1 * MiB;  // Of bodies, before other connections get theirs.
 constexpr Duration kBeat = 100ms;
 constexpr size_t kMaxHead = 16 * KiB;
 constexpr size_t kAroundField = 4;  // What HTTP/1.1 would add to it.
 constexpr std::string_view kLineEnd = "\r\n";
 
 // `lines` is a status line and fields, as in HttpResponse::head.
-void add_fields_of(std::string_view lines, Http2Head& head) {
+void add_fields_of(std::string& text, Http2Head& head) {
+  // HTTP/1.1's clients put up with a control character, and those of HTTP/2 drop the response.
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return (c < ' ' && c != '\t' && c != '\r' && c != '\n') || c == 0x7f; },
+      ' ');
+  std::string_view lines = text;
   lines.remove_prefix(lines.find(kLineEnd) + kLineEnd.size());
   while (!lines.empty()) {
     const std::string_view line = lines.substr(0, lines.find(kLineEnd));
@@ -30,16 +29,14 @@ void add_fields_of(std::string_view lines, Http2Head& head) {
   }
 }
 
-}  // namespace
-
-// Each connection may hold what all leave free, so none can shut out another. They stay under half of the
-// most, where the API's own shares begin to refuse.
-uint32_t StreamBudget::credit() const {
-  const size_t budget = most_ / 16 * 7;
-  const size_t free = budget - std::min<size_t>(budget, held);
-  constexpr size_t kStep = kMostCredit / kCreditSteps;
-  return std::clamp(free / kStep * kStep, kLeastCredit, kMostCredit);
+std::string name_of(const HttpCaller& caller) {
+  if (caller.stranger) return caller.stranger->address;
+  return caller.identity
+             ? fmt::format("{} {}", static_cast<int>(caller.identity->role), caller.identity->name)
+             : "";
 }
+
+}  // namespace
 
 std::shared_ptr<void> StallWatch::use() {
   if (auto user = users_.lock()) return user;
@@ -65,14 +62,14 @@ Http2Session::Http2Session(TlsStream& stream, const HttpServerOptions& options, 
       caller_(std::move(caller)),
       line_(std::move(line)),
       close_(std::move(close)),
+      share_(commons.budget->share_of(name_of(caller_))),
       credit_(commons.budget->credit()),
-      credited_at_(steady_now()),
       link_(stream, Http2Link::End::server, *this, credit_),
-      active_at_(credited_at_) {}
+      active_at_(steady_now()) {}
 
 Http2Session::~Http2Session() {
   link_.say_goodbye();
-  commons_.budget->held -= streams_.size();
+  commons_.budget->remove(share_, streams_.size());
 }
 
 std::optional<Time> Http2Session::idle_since() const {
@@ -101,13 +98,13 @@ Http2Session::Stream* Http2Session::find(Http2Id id, Phase phase) {
 }
 
 void Http2Session::forget(Http2Id id) {
-  commons_.budget->held -= streams_.erase(id);
+  commons_.budget->remove(share_, streams_.erase(id));
   active_at_ = steady_now();
 }
 
 void Http2Session::on_field(Http2Id id, std::string_view name, std::string_view value) {
   const auto [place, is_new] = streams_.try_emplace(id, options_, link_.heard_at());
-  if (is_new) ++commons_.budget->held;
+  if (is_new) commons_.budget->add(share_);
   Stream& stream = place->second;
   if (stream.phase != Phase::head) return;  // Trailers are dropped.
   // The library bounds one field at 64 KiB, which is what an operator's query gets.
@@ -130,15 +127,20 @@ void Http2Session::on_head(Http2Id id, bool is_last) {
   Stream* const stream = find(id, Phase::head);
   if (stream == nullptr) return;
   stream->phase = Phase::body;
-  if (streams_.size() > 1 && (commons_.budget->is_spent() || streams_.size() > 2 * kMostCredit)) {
+  // A connection that holds nothing else is served, as it would be in HTTP/1.1.
+  using enum StreamBudget::Room;
+  const StreamBudget::Room room = streams_.size() > 1 ? commons_.budget->room_for(share_) : free;
+  if (room == none || streams_.size() > 2 * StreamBudget::kMostCredit) {
     stream->phase = Phase::sending;
     return link_.reset(id, Http2Code::refused);
   }
-  if (const auto refusal = take_head(id, *stream, !is_last))
-    answer(id, *stream, stream->intake.answer_to(*refusal));
+  HttpIntake::Verdict refusal = take_head(id, *stream, !is_last, room == free);
+  if (!refusal) return;
+  answer(id, *stream, stream->intake.answer_to(*refusal));
+  stream->intake = HttpIntake(options_);
 }
 
-HttpIntake::Verdict Http2Session::take_head(Http2Id id, Stream& stream, bool has_body) {
+HttpIntake::Verdict Http2Session::take_head(Http2Id id, Stream& stream, bool has_body, bool has_room) {
   if (stream.head_bytes > kMaxHead)
     return HttpRefusal{431, "too_large", fmt::format("HTTP headers may hold {} bytes at most", kMaxHead)};
   HttpRequest head{.method = stream.method};
@@ -156,6 +158,8 @@ HttpIntake::Verdict Http2Session::take_head(Http2Id id, Stream& stream, bool has
   stream.declares_length = declared != head.headers.end() || !has_body;
   const bool awaits_invitation = has_body && head.headers.contains("expect");
   if (auto refusal = stream.intake.take_head(caller_, std::move(head), stream.target, length)) return refusal;
+  if (!has_room)
+    return HttpRefusal{429, "busy", "this host has too many open requests of this caller; try again"};
   stream.body.reserve(length);
   if (awaits_invitation) link_.inform(id, {{":status", "100"}});
   return std::nullopt;
@@ -195,20 +199,37 @@ void Http2Session::on_sent(Http2Id id, bool wants_piece) {
 }
 
 void Http2Session::settle() {
-  review_credit();
-  arrived_after_.reset();
-  auto handle_one = lifetime_.guard([this](Http2Id id) { handle(id); });
-  for (const Http2Id id : std::exchange(whole_, {})) handle_one(id);
+  raise_credit();
+  if (!is_behind_) handle_some();
+}
+
+// Uploads that take turns on the connection all end together.
+void Http2Session::handle_some() {
+  is_behind_ = true;
+  auto step = lifetime_.guard([this](size_t& bytes, bool& goes_on) {
+    if (whole_.empty()) {
+      is_behind_ = false;
+      arrived_after_.reset();
+    } else if (bytes >= kHandledPerTurn) {
+      earliest_arrival();
+      run_soon(executor_, lifetime_.guard([this] { handle_some(); }));
+    } else {
+      const Http2Id id = whole_.front();
+      whole_.pop_front();
+      if (const Stream* const stream = find(id)) bytes += stream->body.size();
+      goes_on = true;
+      handle(id);
+    }
+  });
+  size_t bytes = 0;
+  for (bool goes_on = true; std::exchange(goes_on, false);) step(bytes, goes_on);
 }
 
 void Http2Session::on_broken(const Error&) { std::function<void()>{close_}(); }
 
-void Http2Session::review_credit() {
-  const uint32_t credit = commons_.budget->credit();
-  if (credit == credit_ || steady_now() - credited_at_ < kBetweenCredits) return;
-  credit_ = credit;
-  credited_at_ = steady_now();
-  link_.limit_streams(credit);
+void Http2Session::raise_credit() {
+  if (const uint32_t credit = commons_.budget->credit(); credit > credit_)
+    link_.limit_streams(credit_ = credit);
 }
 
 // A callback for any thread. Its first call reaches `take`, and no call at all resets the stream.
@@ -240,6 +261,11 @@ void Http2Session::handle(Http2Id id) {
   const auto signs = stream->signs = std::make_shared<Signs>();
   signs->line = line_;
   request.caller_has_left = [signs] { return signs->has_left(); };
+  if (caller_.stranger) {
+    request.cut_off = [executor = executor_, cut = lifetime_.guard([this, id] { cut_off(id); })] {
+      run_soon(executor, cut);
+    };
+  }
   if (!is_in_place) {
     request.watch_caller = [executor = executor_, watch = lifetime_.guard([this, id] { watch_caller(id); })] {
       run_soon(executor, watch);
@@ -289,8 +315,17 @@ void Http2Session::give_up(Http2Id id) {
   if (take_back(id) != nullptr) link_.reset(id, Http2Code::internal);
 }
 
+// The reset may never leave, so nothing waits for that.
+void Http2Session::cut_off(Http2Id id) {
+  Stream* const stream = find(id, Phase::sending);
+  if (stream == nullptr) return;
+  stream->intake = HttpIntake(options_);
+  link_.reset(id, Http2Code::cancel);
+}
+
 void Http2Session::answer(Http2Id id, Stream& stream, HttpResponse response) {
   stream.phase = Phase::sending;
+  if (response.is_last) link_.take_no_more();
   const std::string status = std::to_string(response.status);
   const std::string length = std::to_string(response.body.size());
   Http2Head head;

@@ -1,28 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "net/http2_link.h"
 #include "net/http_intake.h"
+#include "net/stream_budget.h"
 
 namespace keel {
-
-// The requests that all of a server's HTTP/2 connections hold. A connection's limit on streams is its credit:
-// it falls as the server fills, so that the excess waits at the senders. To refuse it with 429 would cost a
-// whole request each time. Thread-safe.
-class StreamBudget {
- public:
-  explicit StreamBudget(size_t most_requests) : most_(most_requests) {}
-
-  uint32_t credit() const;
-  // Beyond this only a connection that holds nothing is served, as it would be in HTTP/1.1.
-  bool is_spent() const { return held >= most_; }
-
-  std::atomic<size_t> held = 0;
-
- private:
-  const size_t most_;
-};
 
 // Bounds how long a request can have lain unread while the process was frozen. On a connection of many
 // requests, the kernel knows only when the latest arrived.
@@ -112,8 +97,9 @@ class Http2Session final : Http2Link::Owner {
   Stream* find(Http2Id id);
   Stream* find(Http2Id id, Phase phase);
   void forget(Http2Id id);
-  void review_credit();
-  HttpIntake::Verdict take_head(Http2Id id, Stream& stream, bool has_body);
+  void raise_credit();
+  void handle_some();
+  HttpIntake::Verdict take_head(Http2Id id, Stream& stream, bool has_body, bool has_room);
   void handle(Http2Id id);
   Time earliest_arrival();
   void watch_caller(Http2Id id);
@@ -121,6 +107,7 @@ class Http2Session final : Http2Link::Owner {
   void answer(Http2Id id, Stream& stream, HttpResponse response);
   void ask_for_piece(Http2Id id);
   void give_up(Http2Id id);
+  void cut_off(Http2Id id);
   template <class T, class Take>
   std::function<void(T)> reply_to(Http2Id id, Take take);
 
@@ -132,12 +119,13 @@ class Http2Session final : Http2Link::Owner {
   const HttpCaller caller_;
   const std::shared_ptr<CallerLine> line_;
   const std::function<void()> close_;
+  const StreamBudget::Share share_;
   uint32_t credit_;
-  Time credited_at_;
   Http2Link link_;
   std::unordered_map<Http2Id, Stream> streams_;
-  std::vector<Http2Id> whole_;
-  std::optional<Time> arrived_after_;  // For those, once it has been worked out.
+  std::deque<Http2Id> whole_;
+  std::optional<Time> arrived_after_;  // For all of those, once it has been worked out.
+  bool is_behind_ = false;             // They wait for a later turn of the loop.
   size_t watchers_ = 0;                // The streams with `watches_caller`.
   Time active_at_;
   Lifetime lifetime_;

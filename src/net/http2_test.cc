@@ -1,6 +1,7 @@
 // Both ends of HTTP/2. tests/test_http2.py has them meet other implementations.
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <thread>
 
 #include "net/http_client.h"
@@ -137,6 +138,41 @@ TEST_F(Http2, AFullServerGivesLessCreditButShutsNobodyOut) {
     send(other);
     return other.credit(address) > 500U;
   }));
+}
+
+TEST_F(Http2, AConnectionKeepsItsCreditAndAFullServerRefusesOnlyThoseWhoHoldMuch) {
+  serve({.listen = address, .max_connections = 2400});
+  std::deque<HttpClient> greedy;
+  for (int i = 0; i < 3; ++i)
+    send(greedy.emplace_back(context.get_executor(), client_tls, HttpClientOptions{.http2 = true}));
+  ASSERT_TRUE(until([&] { return answered == 3; }));
+  handler = hold;
+  size_t busy = 0;
+  for (HttpClient& each : greedy) {
+    for (int i = 0; i < 1000; ++i)
+      each.send(address, {.timeout = 60s},
+                [&](const auto& response) { busy += response && response->status == 429; });
+  }
+  ASSERT_TRUE(until([&] { return held.size() + busy == 3000; }));
+  EXPECT_LE(held.size(), 2400);
+
+  handler = echo;
+  HttpClient modest(context.get_executor(), authority.tls({"desk", Role::operator_}, {}), {.http2 = true});
+  size_t served = 0;
+  for (int i = 0; i < 20; ++i)
+    modest.send(address, {.timeout = 60s},
+                [&](const auto& response) { served += response && response->status == 200; });
+  EXPECT_TRUE(until([&] { return served == 20; }));
+}
+
+TEST_F(Http2, ALastResponseEndsItsConnectionOnceTheOthersAreAnswered) {
+  handler = hold;
+  send(client);
+  ASSERT_TRUE(until([&] { return held.size() == 1; }));
+  handler = [](const HttpRespond& respond) { respond({.status = 421, .is_last = true}); };
+  EXPECT_EQ(call().value().status, 421);
+  held[0]({});
+  EXPECT_TRUE(until([&] { return answered == 1; }));
 }
 
 TEST_F(Http2, ACancelledCallerHasLeftAndItsNeighbourHasNot) {

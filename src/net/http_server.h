@@ -19,6 +19,7 @@ struct Stranger {
   std::string address;
   // In DER, its own first. It has that one's key, and nothing else has been checked.
   std::vector<std::string> certificates;
+  bool was_asked = false;  // For a certificate.
 };
 
 struct HttpRequest {
@@ -40,6 +41,9 @@ struct HttpRequest {
   std::function<bool()> caller_has_left = [] { return false; };
   // For any thread. Until the answer, a caller that is out of reach for kCloseWatch counts as having left.
   std::function<void()> watch_caller = [] {};
+  // For any thread, and only for a stranger: drops what is unsent of the answer, with its stream or
+  // connection.
+  std::function<void()> cut_off = [] {};
   Executor executor;             // Its connection's.
   std::weak_ptr<void> place;     // What HttpServerOptions::admit gave.
   std::optional<Error> refusal;  // For the handler's use: its verdict, while that waits to be sent.

@@ -45,8 +45,8 @@ HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_p
   stream_->accept(true, [this, &commons, for_anyone = tls.is_for_anyone()](const Result<>& greeted) {
     if (!greeted) return this->close();
     if (for_anyone) {
-      caller_.stranger =
-          std::make_shared<Stranger>(Stranger{peer_ip(stream_->socket()), stream_->peer_certificates()});
+      caller_.stranger = std::make_shared<Stranger>(Stranger{
+          peer_ip(stream_->socket()), stream_->peer_certificates(), stream_->has_asked_for_certificate()});
       reader_.keep_fields();
     }
     caller_.identity = for_anyone ? Identity{.role = Role::client} : stream_->peer();
@@ -164,6 +164,12 @@ void HttpSession::handle() {
     };
     request.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
   }
+  if (caller_.stranger) {
+    auto cut = lifetime_.guard([this, place = request.place] {
+      if (!place.expired()) close();  // Otherwise it has gone on to another request.
+    });
+    request.cut_off = [executor = executor_, cut] { run_soon(executor, cut); };
+  }
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();
@@ -183,6 +189,7 @@ void HttpSession::answer(HttpResponse response) {
   line_->watch(Watch::loosely);
   if (response.take_over) return hand_over(response);
   answered_at_ = steady_now();
+  keep_alive_ = keep_alive_ && !response.is_last;
   const std::string head = head_of(response, chunked_, keep_alive_);
   if (!head_only_) source_ = std::move(response.stream);
   const bool bare = head_only_ || source_ || response.status == 204;

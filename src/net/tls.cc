@@ -127,15 +127,26 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
 
 using AsksForCertificate = std::function<bool(std::string_view)>;
 
+// RFC 6066, section 3: the list's length, and then the one name's type, length and text. OpenSSL checks that
+// later.
+std::string_view server_name_in_hello(SSL* session) {
+  constexpr size_t kBeforeName = 5;
+  const unsigned char* list = nullptr;
+  size_t size = 0;
+  if (SSL_client_hello_get0_ext(session, TLSEXT_TYPE_server_name, &list, &size) != 1 || size < kBeforeName)
+    return {};
+  return std::string_view(reinterpret_cast<const char*>(list), size).substr(kBeforeName);
+}
+
+// This runs before the library looks at the client's ticket.
 int choose_whether_to_ask(SSL* session, int*, void* asks) {
-  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
-  if ((*static_cast<AsksForCertificate*>(asks))(name != nullptr ? name : "")) {
+  if ((*static_cast<AsksForCertificate*>(asks))(server_name_in_hello(session))) {
     SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
-    // A resumed session would have the client's certificate without the rest of its chain.
+    // A resumed session is not asked, and has at most the client's certificate without the rest of its chain.
     SSL_set_options(session, SSL_OP_NO_TICKET);
     SSL_set_num_tickets(session, 0);
   }
-  return SSL_TLSEXT_ERR_OK;
+  return SSL_CLIENT_HELLO_SUCCESS;
 }
 
 void open_to_anyone(SSL_CTX* context, AsksForCertificate& asks) {
@@ -146,8 +157,7 @@ void open_to_anyone(SSL_CTX* context, AsksForCertificate& asks) {
   // Only a request's Host says which authority counts, so the chain is judged then.
   SSL_CTX_set_cert_verify_callback(
       context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
-  SSL_CTX_set_tlsext_servername_callback(context, choose_whether_to_ask);
-  SSL_CTX_set_tlsext_servername_arg(context, &asks);
+  SSL_CTX_set_client_hello_cb(context, choose_whether_to_ask, &asks);
 }
 
 }  // namespace

@@ -253,6 +253,10 @@ std::vector<std::string> TlsStream::peer_certificates() const {
   return all;
 }
 
+bool TlsStream::has_asked_for_certificate() const {
+  return SSL_get_verify_mode(session_.get()) != SSL_VERIFY_NONE;
+}
+
 TlsTicket TlsStream::ticket() const {
   const SSL_SESSION* session = SSL_get0_session(session_.get());
   if (!session || !SSL_SESSION_is_resumable(session)) return {};

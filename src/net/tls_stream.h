@@ -37,7 +37,8 @@ class TlsStream {
 
   Result<Identity> peer() const;
   std::vector<std::string> peer_certificates() const;  // Of a client, in DER, its own first.
-  TlsTicket ticket() const;                            // Empty until one has been read.
+  bool has_asked_for_certificate() const;
+  TlsTicket ticket() const;  // Empty until one has been read.
   Socket& socket() const { return *socket_; }
 
   // Gives 0 when nothing has arrived, and only then will the socket become readable for what follows.
