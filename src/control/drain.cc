@@ -66,7 +66,12 @@ bool may_still_run(const Fleet& fleet, const VmRecord& vm, const HostId& name) {
 Result<> refuse_if_calling(const Fleet& fleet, const std::vector<HostId>& hosts) {
   for (const HostId& name : hosts) {
     const FleetHost* host = fleet.host(name);
-    if (host == nullptr || !host->report || host->report->calling_for.empty()) continue;
+    if (host == nullptr || !host->report) continue;
+    for (const VmStatus& vm : host->report->vms) {
+      if (vm.attempts_without_keys == 0) continue;
+      return fail(Errc::conflict, "{} is making a call without a key for {}; drain it first", name, vm.name);
+    }
+    if (host->report->calling_for.empty()) continue;
     return fail(
         Errc::conflict,
         "{} has yet to pass on the outcomes of calls that it made for these VMs: {}; see `keel vm calls`",

@@ -167,6 +167,11 @@ std::string Calls::trouble() const {
 void Calls::describe(VmStatus& status) const {
   status.open_calls = open_.size();
   status.calls_in_doubt = book_.in_doubt();
+  status.attempts_without_keys = std::ranges::count_if(open_, [this](const auto& each) {
+    if (each.second.state != Open::State::flying) return false;
+    const Call& call = *book_.find(each.first);
+    return call.has_effect && call.key_header.empty() && !call.is_to_vm();
+  });
   status.oldest_call = age_of_oldest();
   status.held_for_calls = holds_program() && !journal_.state().origin;  // A copy is held as such.
 }

@@ -167,9 +167,10 @@ struct VmStatus {
   bool has_fault = false;
   bool restart_waits = false;  // For a program to end that it must not kill. A later restart may take over.
   std::optional<Duration> oldest_call;  // How long a payment has been open, if any is.
-  // A holder of 0.7.0 says neither of these.
-  std::optional<bool> is_replaced;   // By a copy, so it takes no new work.
-  std::optional<bool> output_waits;  // Its guest runs, and payments or requests are held up.
+  // A holder of 0.7.0 says none of these.
+  uint64_t attempts_without_keys = 0;  // Under way, so that its host's end would leave them in doubt.
+  std::optional<bool> is_replaced;     // By a copy, so it takes no new work.
+  std::optional<bool> output_waits;    // Its guest runs, and payments or requests are held up.
 };
 
 // How much a replica's log is worth in a takeover.

@@ -136,7 +136,7 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (352, worth_backing_up), (420, pending), (480, keys_full), (500, no_calls_since),
             (520, unstarted), (521, replaces), (560, table_pages), (600, has_paid), (601, ever_paid),
             (602, undeclared_payer), (720, open_connections), (740, oldest_call), (760, has_fault),
-            (840, restart_waits), (880, is_replaced), (881, output_waits));
+            (840, restart_waits), (880, is_replaced), (881, output_waits), (882, attempts_without_keys));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(RulesChange, (1, generation), (2, revision), (3, rules));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
