@@ -120,9 +120,14 @@ TEST(Namesakes, LeaveADoubtWhereTheSuccessorsBeginningIsLost) {
   EXPECT_EQ(bearer_at(both, 850), 1);
 }
 
-TEST(Namesakes, KeepTheirOrderWhenTheOldClusterComesBack) {
-  const std::array both{tenure(1, 100, 999, std::set{VmId{2}}), tenure(2, 800, 900, std::set{VmId{1}})};
-  EXPECT_EQ(bearer_at(both, kEndOfTime), 1);
+TEST(Namesakes, LeaveADoubtWhileTheOldClusterHasOutlastedTheNew) {
+  for (const std::set<VmId>& known : {std::set{VmId{2}}, std::set<VmId>{}}) {  // It was off, or only cut off.
+    std::array both{tenure(1, 100, 999, known), tenure(2, 800, 900, std::set{VmId{1}})};
+    EXPECT_FALSE(bearer_at(both, kEndOfTime));
+    EXPECT_EQ(bearer_at(both, 850), 1);
+    both[1].last_ms = 1000;
+    EXPECT_EQ(bearer_at(both, kEndOfTime), 1);
+  }
 }
 
 TEST(Namesakes, ThatRecordedNothingGoByTheClocksUnlessGenerationsDisagree) {

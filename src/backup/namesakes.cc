@@ -8,6 +8,11 @@ bool knows(const Tenure& one, const Tenure& other) { return one.knows && one.kno
 // Whether `later` had taken the name from `earlier` by then. If neither precedes the other, there is a doubt.
 bool precedes(const Tenure& earlier, const Tenure& later, int64_t time_ms) {
   const bool by_clocks = earlier.began_ms < later.began_ms;
+  // Its cluster came back, and went on after the copy's. Only an operator knows which was the one in use.
+  const bool outlasted_it = by_clocks && std::min(earlier.last_ms, time_ms) > later.last_ms;
+  if (outlasted_it && !earlier.is_deleted_by(time_ms) && !later.is_deleted_by(time_ms) &&
+      knows(later, earlier))
+    return false;
   if (knows(earlier, later) &&
       knows(later, earlier)) {  // Both have run at once, as when a cluster came back.
     if (earlier.is_deleted_by(time_ms) != later.is_deleted_by(time_ms)) return earlier.is_deleted_by(time_ms);

@@ -172,6 +172,9 @@ Result<> import_vm(const Cli& cli, ApiClient& api, Options options) {
     text += fmt::format(
         "It has no address. Once {} is deleted, `keel vm set {} --address {}` gives it that one's.\n",
         from.name, options.vm, network::to_text(from.network.address));
+  text += fmt::format(
+      "It has no labels, by which backups may choose VMs, unless it replaces {} in this cluster.\n",
+      from.name);
   if (!cli.json()) {
     const Result<Json> report = review_copy(api, options.vm);
     text += report ? describe_review(*report) : report.error().message + "\n";

@@ -5,6 +5,7 @@
 #include "control/own_work.h"
 #include "protocol/calls/call_book.h"
 #include "protocol/devices/inbox.h"
+#include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/secrets.h"
 #include "protocol/devices/stream.h"
@@ -83,6 +84,7 @@ class Review : public std::enable_shared_from_this<Review> {
 
   void read_copy(const DeviceState& state) {
     origin_ = *state.origin;
+    was_replaced_ = !inbox_notes::replaced_by(state, origin_.id).empty();
     secrets_ = Secrets(state);
     ancestors_ = lineage::of_original(state);
     if (state.program) call_outlets_ = http_outlets_in(state.program->environment);
@@ -159,7 +161,7 @@ class Review : public std::enable_shared_from_this<Review> {
   void look_for_other_copy() {
     const auto looked = [this, self = shared_from_this()](const Result<bool>& found) {
       if (!found) return done_(unanswered(found.error()));
-      if (*found) {
+      if (*found || was_replaced_) {
         note_other_copy();
       } else if (ancestors_.shared) {
         other_copy_ = origin_.name + " was itself a copy, and another VM of its line may run";
@@ -315,11 +317,18 @@ class Review : public std::enable_shared_from_this<Review> {
   void note_originals(int tries = kAnnouncements) {
     std::vector<VmId> originals = ancestors_.sole;
     if (origin_.end && original_.fate != Fate::ended) originals.push_back(origin_.id);
-    if (originals.empty()) return decide();
-    const auto add = [id = request_.copy.id, originals](const VmRecord& record) -> Result<Goal> {
+    // Backups choose VMs by their labels, so an heir without them would silently have none.
+    const Original bequest = replacing() ? original_ : Original{};
+    if (originals.empty() && bequest.labels.empty() && bequest.prefer_site.empty()) return decide();
+    const auto add = [id = request_.copy.id, originals, bequest](const VmRecord& record) -> Result<Goal> {
       if (record.id != id) return fail(Errc::not_found, "{} was deleted", record.name);
       Goal goal = record.goal;
       goal.add_originals(originals);
+      if (goal.labels.empty()) {
+        goal.labels = bequest.labels;
+        goal.labels.erase(kRolloutLabel);
+      }
+      if (goal.prefer_site.empty()) goal.prefer_site = bequest.prefer_site;
       return goal;
     };
     node_.change_goal(name(), add, [this, self = shared_from_this(), tries](const Result<VmRecord>& noted) {
@@ -490,8 +499,9 @@ class Review : public std::enable_shared_from_this<Review> {
   std::string halted_;
   bool only_heir_ = false;
   bool is_held_ = false;
-  bool has_calls_ = false;  // TCP counts as calls.
-  bool had_rules_ = false;  // For TCP: the export or the copy has.
+  bool has_calls_ = false;     // TCP counts as calls.
+  bool had_rules_ = false;     // For TCP: the export or the copy has.
+  bool was_replaced_ = false;  // The original, before the export. Its heir may be in any cluster.
   device::Origin origin_;
   Secrets secrets_;
   std::vector<RequestKey> taken_requests_;

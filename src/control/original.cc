@@ -78,6 +78,8 @@ void find_original(Node& node, Ports ports, const device::Origin& origin, Callba
     its_own.forced = last_recovery(*record, origin);
     ask_hosts(node, *record, origin.id, [&node, ports, its_own, done](Result<Original> original) {
       original->forced = its_own.forced;
+      original->labels = its_own.goal.labels;
+      original->prefer_site = its_own.goal.prefer_site;
       if (!its_own.forced || original->fate == Original::Fate::unknown) return done(std::move(original));
       find_given_up(node, ports, its_own, [original, done](const Result<std::vector<HostId>>& hosts) mutable {
         if (!hosts) return done(pass_on(hosts));

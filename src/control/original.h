@@ -19,6 +19,8 @@ struct Original {
   std::vector<HostId> hosts;         // Those that may be running it unseen.
 
   bool has_rules = false;  // For TCP, as its record says.
+  Labels labels;           // These two are its record's too, even if it is deleted.
+  std::string prefer_site;
 
   // The rest is known only if its holder has answered.
   std::map<std::string, std::optional<Generation>> senders;  // That opened each outlet's stream.

@@ -38,6 +38,18 @@ std::optional<VmRecord> latest_of(const std::vector<VmRecord>& records) {
   });
 }
 
+// A copy in a new cluster begins above its instant's generation, which its original may have passed. The
+// original's replicas are then left unexplained.
+void drop_replaced(Traces& traces) {
+  std::set<VmId> replaced;
+  for (const Found& heir : traces.replicas) {
+    if (!heir.replica->stamp) continue;
+    replaced.insert(heir.replica->originals.begin(), heir.replica->originals.end());
+  }
+  std::erase_if(traces.replicas, [&](const Found& each) { return replaced.contains(each.replica->vm); });
+  std::erase_if(traces.records, [&](const VmRecord& each) { return replaced.contains(each.id); });
+}
+
 // Leaves the replicas that hold data of the latest VM of this name, the freshest first. A name's generations
 // go on rising when it is reused.
 void keep_latest_vm(Traces& traces) {
@@ -208,12 +220,13 @@ struct Planner {
   }
 
   Result<> add(const std::string& name, Traces traces) {
-    traces.record = latest_of(traces.records);
     Generation highest;
     for (const VmRecord& each : traces.records) highest = std::max(highest, each.generation);
     for (const Found& each : traces.replicas) highest = std::max(highest, each.replica->promised);
     const Generation generation{highest.value + kGenerationLeap};
     plan.floor = std::max(plan.floor, generation);
+    drop_replaced(traces);
+    traces.record = latest_of(traces.records);
     keep_latest_vm(traces);
     allow_for_damage(traces, reports);
     if (traces.replicas.empty() && !(traces.record && traces.record->goal.deleted)) {

@@ -15,6 +15,7 @@ class NamesakesTest : public testing::TestWithParam<const char*> {
       racks[host] = host.value;
       const ReplicaId id{racks.size() + 1};
       reports[host].replicas = {{vm.name, vm.id, id, vm.generation, vm.generation}};
+      reports[host].replicas[0].originals = vm.goal.originals;
       reports[host].records = {vm};
     };
     for (const char* host : {"a", "b", "c"}) hold({host}, live_);
@@ -40,6 +41,11 @@ TEST_P(NamesakesTest, IfNeitherRecordKnowsOfTheOtherTheHigherGenerationHasTheNam
   const VmRecord record = rebuilt();
   EXPECT_EQ(record.id, live_.id);
   EXPECT_FALSE(record.shows_deleted(other_.id));
+}
+
+TEST_P(NamesakesTest, AnOriginalNeverTakesTheNameFromTheCopyThatReplacedIt) {
+  live_.goal.originals = {other_.id};
+  EXPECT_EQ(rebuilt().id, live_.id);
 }
 
 // The other host's report is read first, and then last.

@@ -12,6 +12,7 @@
 #include "gateway/hostnames.h"
 #include "host/background_pool.h"
 #include "host/revocation_file.h"
+#include "host/small_files.h"
 #include "net/certificates.h"
 #include "net/io_thread.h"
 #include "os/descriptor.h"
@@ -24,7 +25,6 @@ namespace {
 constexpr int kLooksInRound = 4;
 constexpr size_t kSendingThreads = 8;
 constexpr const char* kDeletionsName = "backup-deletions";
-constexpr const char* kLabelsName = "backup-labels";
 constexpr const char* kLagsName = "backup-lags";
 constexpr const char* kStoreName = "backup-store";
 constexpr const char* kMarkedName = "backup-store-marked";
@@ -32,11 +32,6 @@ constexpr Duration kConfirmRevocationsEvery = 10min;
 constexpr size_t kLargestFile = 64 * MiB;
 constexpr Duration kConfirmBucketEvery = 60s;  // Each request costs money, and a bucket is not unmounted.
 constexpr int kWishBits = 20;                  // A wish's number has its holder's generation above these.
-
-void save_durably(const std::filesystem::path& file, const std::string& text) {
-  if (!replace_file(file, text) || !sync_path(file) || !sync_path(file.parent_path()))
-    spdlog::warn("cannot write {}", file.string());
-}
 
 }  // namespace
 
@@ -227,7 +222,6 @@ Backups::Backups(const Services& services, std::shared_ptr<backup::ObjectStore> 
     : services_(services),
       ticker_(services.core),
       store_found_(services.config.backup->location.is_url()),
-      labels_(read_file(services.config.log_dir / kLabelsName, kLargestFile).value_or("")),
       clerk_(std::make_unique<Clerk>(*this, std::move(store))) {
   ticker_.after({}, [this] { tick(); });
 }
@@ -276,16 +270,7 @@ void Backups::look() {
         present.insert(watched_.extract(watched_.try_emplace(images.vm).first)).position->second;
     if (auto source = watch(watched, std::move(images))) look.sources.push_back(std::move(*source));
   }
-  for (const auto& [gone, watched] : watched_) {
-    // Without a record that says so, its replica may only be out of service.
-    const VmRecord* record = services_.node.known_record(watched.images.name);
-    if (watched.deleted || (record != nullptr && record->member_on(services_.config.name) == nullptr))
-      labels_changed_ |= labels_.forget(gone);
-  }
   watched_ = std::move(present);
-  if (std::exchange(labels_changed_, false))
-    run_soon(services_.files,
-             std::bind_front(save_durably, services_.config.log_dir / kLabelsName, labels_.text()));
   clerk_->run([&clerk = *clerk_, look = std::move(look)]() mutable { clerk.see(look); });
 }
 
@@ -303,7 +288,6 @@ std::optional<backup::Source> Backups::watch(Watched& watched, ImageProgress ima
   watched.images = images;
   const VmRecord* record = services_.node.known_record(images.name);
   if (record == nullptr) return backup::Source{std::move(images)};
-  if (record->id == images.vm) labels_changed_ |= labels_.note(*record);
   watched.chosen = record->id == images.vm && !record->goal.deleted &&
                    services_.config.backup->select.matches(record->name, record->goal.labels);
   if (!watched.chosen) return std::nullopt;
@@ -311,7 +295,7 @@ std::optional<backup::Source> Backups::watch(Watched& watched, ImageProgress ima
     if (auto opened = services_.store.open_reader(images.vm)) watched.reader = std::move(*opened);
   }
   backup::Description description{images.sizes, record->goal.labels, record->goal.prefer_site,
-                                  record->goal.run};
+                                  record->goal.run && record->goal.replaced_by.empty()};
   description.labels.erase(kRolloutLabel);
   description.network = record->goal.network;
   description.edition = fmt::format("{:016x}{:016x}", record->generation.value, record->revision);
@@ -356,8 +340,6 @@ void Backups::add_to(HostReport& report) {
     if (const auto status = statuses_.find(vm.id); status != statuses_.end()) vm.backup = status->second;
   }
   note_originals(report.vms);
-  for (ReplicaStatus& replica : report.replicas)
-    replica.labels = labels_.newer_than(services_.node.known_record(replica.name), replica.vm);
 }
 
 // A host that may be sending must stop before it marks, and a look does both.

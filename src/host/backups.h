@@ -4,7 +4,6 @@
 
 #include "backup/world.h"
 #include "base/lifetime.h"
-#include "host/label_keeper.h"
 #include "host/services.h"
 
 namespace keel::host {
@@ -65,8 +64,6 @@ class Backups {
   bool store_found_;
   uint64_t ticks_ = 0;
   std::map<VmId, Watched> watched_;
-  LabelKeeper labels_;
-  bool labels_changed_ = false;
   std::vector<backup::Look::Applied> applied_;
   std::map<VmId, BackupStatus> statuses_;
   uint64_t sent_bytes_ = 0;

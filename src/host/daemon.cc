@@ -21,6 +21,7 @@
 #include "host/descriptor_shares.h"
 #include "host/evidence_file.h"
 #include "host/front_door.h"
+#include "host/label_keeper.h"
 #include "host/lives.h"
 #include "host/oversight.h"
 #include "host/packet_edge.h"
@@ -144,6 +145,7 @@ class Daemon : Observer {
 
   ~Daemon() override {
     backups_.reset();
+    labels_.reset();
     reloads_.stop();
     for (IoThread& thread : clients_) thread.stop();
     api_.stop();
@@ -395,6 +397,7 @@ class Daemon : Observer {
                                *errand_http_,
                                lasting_.outlet_trust,
                                lasting_.https});
+    labels_.emplace(*services_);
     if (config_.backup) {
       const auto store = backup::open_store(config_.backup->location);
       if (!store) return pass_on(store);
@@ -508,6 +511,7 @@ class Daemon : Observer {
   }
   void add_to(HostReport& report) override {
     if (backups_) backups_->add_to(report);
+    if (labels_) labels_->add_to(report);
   }
 
   Lasting& lasting_;
@@ -565,6 +569,7 @@ class Daemon : Observer {
   std::optional<Control> control_;
   std::optional<gateway::Hostnames> hostnames_;
   std::optional<Services> services_;
+  std::optional<LabelKeeper> labels_;
   std::optional<Backups> backups_;
   std::optional<Oversight> oversight_;
   std::unique_ptr<HttpServer> server_;

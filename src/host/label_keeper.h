@@ -1,22 +1,17 @@
-// Labels choose VMs for backups, and only the lease store has them. So a host keeps those of its replicas in
-// a file, for a rebuild of a lease store that has lost them.
+// Labels choose VMs for backups and for commands, and only the lease store has them. So a host keeps those of
+// its replicas in a file, for a rebuild of a lease store that has lost them or gone back.
 #pragma once
 
-#include "protocol/wire/status.h"
+#include "host/services.h"
 
 namespace keel::host {
 
+// For the core thread.
 class LabelKeeper {
  public:
-  explicit LabelKeeper(const std::string& saved);  // What `text` gave in an earlier life, or empty.
+  explicit LabelKeeper(const Services& services);
 
-  // These two say whether the text has changed.
-  bool note(const VmRecord& record);
-  bool forget(VmId vm) { return kept_.erase(vm) > 0; }
-  std::string text() const;
-
-  // Unless `record`, which may be null, is the VM's and as new.
-  std::optional<KeptLabels> newer_than(const VmRecord* record, VmId vm) const;
+  void add_to(HostReport& report) const;
 
  private:
   struct Kept {
@@ -24,7 +19,16 @@ class LabelKeeper {
     Labels labels;
   };
 
+  void tick();
+  bool note(const VmRecord& record);  // Says whether the text has changed.
+  std::string text() const;
+  // Unless `record`, which may be null, is the VM's and as new.
+  std::optional<KeptLabels> newer_than(const VmRecord* record, VmId vm) const;
+
+  const Services& services_;
+  Timer ticker_;
   std::map<VmId, Kept> kept_;
+  std::map<VmId, std::string> names_;  // Of the replicas that were here at the last tick.
 };
 
 }  // namespace keel::host

@@ -132,12 +132,54 @@ class Restore {
       const Result<Json> preferred = api_.prefer_site(request_.vm, original.prefer_site);
       if (!preferred && !preferred.error().is(reason::kNoSuchSite)) return pass_on(preferred);
     }
-    for (const auto& [hostname, settings] : original.hostnames)
-      KEEL_TRY(expose(api_, request_.vm, {{hostname}, gateway::from_stored(settings)},
-                      options_.accept_repeats, Exposing::for_real));
+    KEEL_TRY(take_hostnames());
     KEEL_TRY(take_address(original.network.address));
     // A fence cannot be undone, so it comes after all that can be refused.
     return review().and_then([this] { return start(); });
+  }
+
+  // Going back in time must not let in callers who have been shut out since. So a later authority for them
+  // stays, whether the store or this cluster has it.
+  Result<> take_hostnames() {
+    const backup::Hostnames& hostnames = backup_.description->hostnames;
+    if (hostnames.empty()) return {};
+    const Result<backup::Hostnames> latest = latest_hostnames();
+    KEEL_TRY(latest);
+    for (const auto& [hostname, stored] : hostnames) {
+      Json settings = gateway::from_stored(stored);
+      if (latest->contains(hostname)) keep_guards(gateway::from_stored(latest->at(hostname)), settings);
+      for (const std::string& vm : std::set{backup_.vm.name, request_.vm}) {
+        // With no settings, a check gives those that the hostname has had under that VM's name.
+        const Result<Json> had = expose(api_, vm, {{hostname}, Json::object()}, true, Exposing::only_check);
+        if (!had && had.error().code != Errc::conflict) return pass_on(had);
+        if (had) keep_guards(had->at(0).at("settings"), settings);
+      }
+      KEEL_TRY(
+          expose(api_, request_.vm, {{hostname}, settings}, options_.accept_repeats, Exposing::for_real));
+    }
+    return {};
+  }
+
+  // None if the newest object cannot be read, which may be why an earlier instant was chosen.
+  Result<backup::Hostnames> latest_hostnames() {
+    backup::Hostnames latest;
+    if (backup_.newest->hash == backup_.instant->hash) return latest;
+    const Result<> read =
+        archive_.read_each(backup_.vm, std::span(&*backup_.newest, 1), [&](const backup::Contents& contents) {
+          latest = contents.description.hostnames;
+          return Result<>();
+        });
+    if (!read && read.error().code != Errc::corrupt && !read.error().is(reason::kWrongKey))
+      return pass_on(read);
+    return latest;
+  }
+
+  static void keep_guards(const Json& later, Json& settings) {
+    if (const std::string authority = later.value("client_ca", ""); !authority.empty())
+      settings["client_ca"] = authority;
+    auto headers = settings.value("credential_headers", std::set<std::string>());
+    headers.merge(later.value("credential_headers", std::set<std::string>()));
+    settings["credential_headers"] = headers;
   }
 
   // The copy goes without it while its original has it, or in a cluster with another prefix.
