@@ -130,7 +130,7 @@ void Http2Session::on_head(Http2Id id, bool is_last) {
   // A connection that holds nothing else is served, as it would be in HTTP/1.1.
   using enum StreamBudget::Room;
   const StreamBudget::Room room = streams_.size() > 1 ? commons_.budget->room_for(share_) : free;
-  if (room == none || streams_.size() > 2 * StreamBudget::kMostCredit) {
+  if (room == none || is_ending_ || streams_.size() > 2 * StreamBudget::kMostCredit) {
     stream->phase = Phase::sending;
     return link_.reset(id, Http2Code::refused);
   }
@@ -200,7 +200,7 @@ void Http2Session::on_sent(Http2Id id, bool wants_piece) {
 
 void Http2Session::settle() {
   raise_credit();
-  if (!is_behind_) handle_some();
+  if (!is_behind_ && !whole_.empty()) handle_some();
 }
 
 // Uploads that take turns on the connection all end together.
@@ -325,7 +325,7 @@ void Http2Session::cut_off(Http2Id id) {
 
 void Http2Session::answer(Http2Id id, Stream& stream, HttpResponse response) {
   stream.phase = Phase::sending;
-  if (response.is_last) link_.take_no_more();
+  if (response.is_last && !std::exchange(is_ending_, true)) link_.take_no_more();
   const std::string status = std::to_string(response.status);
   const std::string length = std::to_string(response.body.size());
   Http2Head head;

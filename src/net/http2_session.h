@@ -126,6 +126,7 @@ class Http2Session final : Http2Link::Owner {
   std::deque<Http2Id> whole_;
   std::optional<Time> arrived_after_;  // For all of those, once it has been worked out.
   bool is_behind_ = false;             // They wait for a later turn of the loop.
+  bool is_ending_ = false;             // It has told the client that later streams are not looked at.
   size_t watchers_ = 0;                // The streams with `watches_caller`.
   Time active_at_;
   Lifetime lifetime_;
