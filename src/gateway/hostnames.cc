@@ -16,6 +16,11 @@ constexpr const char* kRecordsFile = "hostnames";
 constexpr const char* kAgesFile = "hostname-deletions";
 constexpr Duration kSaveAgesEvery = 1min;
 
+// A read changes nothing, so the caller may go to another host.
+tl::unexpected<Error> unread(const Error& error) {
+  return tl::unexpected(error.code == Errc::unknown ? Error{Errc::unavailable, error.message} : error);
+}
+
 }  // namespace
 
 Hostnames::Hostnames(LeaseStore& leases, Ports ports)
@@ -143,7 +148,8 @@ void Hostnames::publish(Records records) {
 }
 
 void Hostnames::end_round(const Result<>& result) {
-  for (const Callback<>& done : std::exchange(this_round_, {})) done(result);
+  for (const Callback<>& done : std::exchange(this_round_, {}))
+    done(result ? result : unread(result.error()));
   if (this_round_.empty() && !next_round_.empty()) begin_round();
 }
 
@@ -158,7 +164,7 @@ Result<std::optional<Exposure>> Hostnames::latest(const std::string& hostname, c
 void Hostnames::read(const std::string& hostname, Callback<std::optional<Exposure>> done) {
   leases_.get(key_of(hostname),
               lifetime_.guard([this, hostname, done = std::move(done)](const Result<Entry>& entry) {
-                done(entry.and_then([&](const Entry& stored) { return latest(hostname, stored); }));
+                done(entry ? latest(hostname, *entry) : unread(entry.error()));
               }));
 }
 
@@ -173,7 +179,7 @@ void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Call
   };
   const std::string key = key_of(next.hostname);
   leases_.get(key, lifetime_.guard([=, this](const Result<Entry>& entry) {
-    if (!entry) return swapped(pass_on(entry));
+    if (!entry) return swapped(unread(entry.error()));
     if (const auto now = latest(next.hostname, *entry); !now || *now != last) return swapped(overtaken);
     leases_.swap(key, entry->revision, encode(next), lifetime_.guard(swapped));
   }));
