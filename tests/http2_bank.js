@@ -1,7 +1,7 @@
 // An HTTPS service on Node's HTTP/2. Usage: node http2_bank.js ADDRESS FOLDER MOST_STREAMS
 //
-// A request's `script` lists what to do at its first, second and later arrivals. It prints its port, and then
-// a line for each arrival and each reset.
+// A request's `script` lists what to do at its first, second and later arrivals, and after one with `last` it
+// takes no new connection. It prints its port, and then a line for each arrival and each reset.
 const fs = require("fs");
 const http2 = require("http2");
 
@@ -58,6 +58,7 @@ const server = http2.createSecureServer({
   request.on("data", (piece) => pieces.push(piece));
   request.on("end", () => {
     note({...seen, event: "arrival"});
+    if (url.searchParams.has("last")) server.on("connection", (socket) => socket.destroy());
     steps[step](request, response, Buffer.concat(pieces));
   });
 });

@@ -16,6 +16,7 @@ from test_http_outlets import Relay, program  # noqa: F401
 from test_restart import keel
 
 KEYS = 'idempotency_header = "Idempotency-Key"\nkey_lifetime_s = 86400\n'
+HTTP2 = "http2 = true\n"
 NUMBERS = itertools.count()
 MOST_STREAMS = 8
 
@@ -23,6 +24,9 @@ MOST_STREAMS = 8
 class Bank:
     def __init__(self, process, log, relay):
         self.process, self.log, self.relay = process, log, relay
+
+    def await_port(self):
+        return json.loads(wait_for(lambda: self.log.read_text() or None, "the bank to listen"))["port"]
 
     def place(self, script="pay", outlet="keyed"):
         return f"/{outlet}/p{next(NUMBERS)}?script={script}"
@@ -52,9 +56,9 @@ def bank(steady_cluster, program, tmp_path):  # noqa: F811
     command = ["node", Path(__file__).with_name("http2_bank.js"), ip, tmp_path, str(MOST_STREAMS)]
     with log.open("w") as out, subprocess.Popen(command, stdout=out) as process:
         try:
-            port = json.loads(wait_for(lambda: log.read_text() or None, "the bank to listen"))["port"]
-            outlets = {"keyed": KEYS, "plain": "", "hasty": KEYS + "timeout_s = 0.5\n",
-                       "older": KEYS + "http2 = false\n"}
+            port = Bank(process, log, None).await_port()
+            outlets = {"keyed": KEYS + HTTP2, "plain": HTTP2, "hasty": KEYS + HTTP2 + "timeout_s = 0.5\n",
+                       "unasked": KEYS}
             reconfigure(cluster, "".join(
                 f'[outlets.{name}]\nkind = "http"\nurl = "https://{ip}:{port}"\nidle_s = 60\n'
                 f'ca = "{tmp_path}/service.pem"\nheaders = {{ Authorization = "{TOKEN}" }}\n{more}'
@@ -67,7 +71,7 @@ def bank(steady_cluster, program, tmp_path):  # noqa: F811
 
 
 def test_only_calls_that_may_be_sent_again_share_a_connection(bank):
-    for outlet, version in (("keyed", "2.0"), ("plain", "1.1"), ("older", "1.1")):
+    for outlet, version in (("keyed", "2.0"), ("plain", "1.1"), ("unasked", "1.1")):
         place = bank.place(outlet=outlet)
         got = bank.relay.call(place, body="0123456789abcdef", repeat=1 << 16)
         assert got.verdict == (201,) and got.headers["Set-Cookie"] == ["a=1", "b=2"]
@@ -100,17 +104,24 @@ def test_no_call_waits_for_a_stream(bank):
 
 
 @pytest.mark.parametrize("step, verdict", [
-    ("refuse", (503, "not-sent")), ("goaway_before", (503, "not-sent")),
+    ("goaway_before", (503, "not-sent")), ("refuse", (504, "in-doubt")), ("http1", (504, "in-doubt")),
     ("cancel", (504, "in-doubt")), ("goaway_after", (504, "in-doubt")), ("cut", (504, "in-doubt"))])
-def test_only_the_services_own_word_shows_that_an_attempt_was_not_sent(bank, step, verdict):
-    # The later attempts are refused, so the verdict is the first one's.
-    place = bank.place(",".join([step] + ["refuse"] * 40))
+def test_only_a_goaway_below_its_id_shows_that_an_attempt_was_not_sent(bank, step, verdict):
+    # The later attempts find no connection, so the verdict is the first one's.
+    place = bank.place(f"{step}&last")
     assert bank.relay.call(bank.place()).verdict == (201,)
     with ThreadPoolExecutor(1) as pool:
         call = pool.submit(bank.relay.call, place)
-        wait_for(lambda: len(bank.arrivals(place)) >= 2, "a second attempt")
+        wait_for(lambda: any("cannot connect" in (each["why"] or "") for each in bank.relay.calls()),
+                 "a second attempt")
         bank.give_up(*bank.relay.calls())
-        assert call.result().verdict == verdict
+        assert (call.result().verdict, len(bank.arrivals(place))) == (verdict, 1)
+
+
+def test_what_http_2_could_break_goes_by_http_1_1(bank):
+    broken, long, other = bank.place("refuse"), bank.place("pay&" + "q" * 5000), bank.place()
+    assert [bank.relay.call(place).verdict for place in (broken, long, other)] == [(201,)] * 3
+    assert [seen["version"] for seen in bank.arrivals()] == ["2.0", "1.1", "1.1", "2.0"]
 
 
 def test_a_response_is_whole_only_at_the_end_of_its_stream(bank):

@@ -13,6 +13,7 @@ import test_http_outlets as outlets
 from harness import wait_for
 from https_receiver import BREAK, Gate, make_certificate, reconfigure, response
 from oauth_bank import SECRET, OauthBank
+from open_bugs import open_bug
 from test_files import fail_over
 from test_http_outlets import Relay
 from test_restart import keel
@@ -274,3 +275,38 @@ def test_each_payment_is_made_once_while_tokens_expire_and_hosts_die(cluster, pr
         reconfigure(cluster, bank.oauth_outlet("bank"))
         relay = Relay(cluster, program, "--outlet", "bank")
         pay_through_faults(cluster, relay.name, bank, lambda body: relay.call("/bank/pay", body=body).status)
+
+
+def test_a_hung_and_a_failed_token_request_hold_up_no_call(relay, bank):
+    bank.scripts["/v1/token"] = [hung := Gate(BREAK), response(502)]
+    try:
+        assert (relay.call("/plain/pay").verdict, len(bank.token_requests)) == ((201,), 3)
+    finally:
+        hung.open()
+
+
+@pytest.mark.parametrize("times, verdict", [(1, (201,)), (9, NOT_SENT)])
+def test_a_token_at_its_very_end_is_asked_for_again(relay, bank, times, verdict):
+    bank.scripts["/v1/token"] = [response(200, b'{"access_token": "stale-token", "expires_in": 0}')] * times
+    assert (relay.call("/plain/pay").verdict, bank.refused) == (verdict, 0)
+
+
+def test_a_rewritten_location_shows_no_credential(c, bank, program):
+    reconfigure(c, bank.outlet("quoted", 'headers = { X-Token = "17|0123456789" }'))
+    relay = Relay(c, program, "--outlet", "quoted", receiver=bank)
+    got = relay.call(relay.place(response(201, b"", "Location: /v1/x?as=17|0123456789"), outlet="quoted"))
+    assert got.headers["Location"][0].endswith("/quoted/x?as=" + "*" * len("17%7C0123456789"))
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+@open_bug("a bank that quotes the token in a stored response, and a failover")
+def test_a_resend_shows_no_earlier_hosts_token(c, relay, bank):
+    def quote_first(_):
+        return response(201, place.arrivals[0].headers["Authorization"].encode())
+
+    place = relay.place(first := Gate(BREAK), quote_first, outlet="keyed")
+    relay.call_and_leave(place, key="k")
+    fail_over(c, relay.name)
+    first.open()
+    got = relay.call(place, key="k")
+    assert got.status == 201 and not [token for token in bank.tokens if token in got.body]

@@ -46,19 +46,21 @@ def test_a_host_whose_outlets_differ_is_named(c, tmp_path):  # noqa: F811
     with Receiver(c, tmp_path) as receiver:
         receiver.add_outlets()
         assert odd_hosts(c) == {} and doctors_word(c, "h1")[0] == "ok"
-        edit("h1", "timeout_s = 300", "timeout_s = 200")
+        edit("h1", "key_lifetime_s = 86400", "key_lifetime_s = 86400\nhttp2 = true")
         edit("h2", "key_lifetime_s = 86400", "key_lifetime_s = 3600")
         edit("h3", "[outlets.plain]", "[outlets.plane]")
         assert doctors_word(c, "h2") == ("warning", "this file: its outlet keyed differs from other hosts'")
 
         for host in c.hosts:
             os.kill(c.server(host)["pid"], signal.SIGHUP)
-        wait_for(lambda: len(odd_hosts(c)) == 2, "both hosts to read their files")
-        assert odd_hosts(c) == {"h2": "its outlet keyed differs from other hosts'",
+        wait_for(lambda: len(odd_hosts(c)) == 3, "all hosts to read their files")
+        differs = "its outlet keyed differs from other hosts'"
+        assert odd_hosts(c) == {"h1": f"{differs} in http2, timeout_s or idle_s", "h2": differs,
                                 "h3": "it lacks the outlet plain; most hosts lack its outlet plane"}
         assert "it lacks the outlet plain" in keel(c, "status").stdout
         verdict, found = doctors_word(c, "h1")
-        assert verdict == "warning" and "h2" in found and "h3" in found and "this file" not in found
+        assert verdict == "warning" and "h2" in found and "h3" in found
+        assert "this file: its outlet keyed differs from other hosts' in http2" in found
 
 
 def test_a_local_cluster_takes_its_outlets_from_a_file(start_cluster, tmp_path):

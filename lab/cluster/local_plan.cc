@@ -140,7 +140,8 @@ HttpOutletConfig payments_at(const Address& bank) {
           .certificate = files.certificate,
           .key = files.key,
           .terms = {.key_header = "Idempotency-Key", .key_lifetime = 24h},
-          .idle = 60s};
+          .idle = 60s,
+          .http2 = true};
 }
 
 ClusterSpec describe(const Shape& shape, const LocalOptions& options) {

@@ -258,8 +258,10 @@ Finding check_others_outlets(const HostConfig& config, const Tls& tls) {
   if (!status || !status->contains("outlets")) return {Verdict::ok, "no host says which it has"};
   const Json& outlets = status->at("outlets");
   OutletDigests usual;
+  const Json transports = outlets.value("usual_transports", Json::object());
+  const auto number = [](const std::string& hex) { return std::stoull(hex, nullptr, 16); };
   for (const auto& [outlet, digest] : outlets.at("usual").items())
-    usual.push_back({outlet, std::stoull(digest.get<std::string>(), nullptr, 16)});
+    usual.push_back({outlet, number(digest.get<std::string>()), number(transports.value(outlet, "0"))});
   std::vector<std::string> odd;
   if (const std::string own = differences(outlet_digests(config), usual); !own.empty())
     odd.push_back("this file: " + own);

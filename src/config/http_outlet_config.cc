@@ -191,7 +191,7 @@ std::string to_toml(const HttpOutletConfig& outlet) {
                        toml_quote(terms.key_header), in_seconds(terms.key_lifetime),
                        fmt::join(terms.final_statuses, ", "));
   }
-  if (!outlet.http2) out += "http2 = false\n";
+  if (outlet.http2) out += "http2 = true\n";
   out += no_effect_line(outlet.terms.no_effect_statuses);
   out += list_line("varying_headers", outlet.terms.varying_headers);
   out += list_line("renewed_headers", outlet.terms.renewed_headers);

@@ -32,7 +32,10 @@ struct HttpOutletConfig {
   CallTerms terms;
   Duration timeout = 60s;
   Duration idle = 1s;
-  bool http2 = true;  // If the service offers it, and has keys.
+  // It saves a connection and a handshake for each open call, if the service offers it and has keys. It is
+  // off since HAProxy ends a cut response's stream as if that were whole. Turn it on where responses have a
+  // length, or no such proxy is in the way (journal/decisions/calls/only-proof-says-not-sent.md).
+  bool http2 = false;
 };
 
 HttpOutletConfig read_http_outlet(const TomlTable& in);

@@ -29,7 +29,11 @@ OutletDigests outlet_digests(const HostConfig& config) {
     for (const auto& [name, outlet] : outlets) all.push_back({name, digest_of(outlet)});
   };
   add(config.outlets);
-  add(config.http_outlets);
+  for (const auto& [name, outlet] : config.http_outlets) {
+    const std::string transport =
+        fmt::format("{} {} {}", outlet.http2, outlet.timeout.count(), outlet.idle.count());
+    all.push_back({name, digest_of(outlet), hash64(transport) | 1});
+  }
   add(config.vm_outlets);
   return all;
 }

@@ -43,6 +43,10 @@ size_t Http2Client::free_streams() const {
   return limit - std::min(limit, streams_.size());
 }
 
+bool Http2Client::has_delivered(Http2Id id) const {
+  return link_.has_written(id) && !tcp_health(stream_->socket().descriptor()).pending;
+}
+
 void Http2Client::check_socket() {
   if (state_ != State::open) return;
   const int descriptor = stream_->socket().descriptor();
@@ -129,17 +133,26 @@ void Http2Client::on_end(Http2Id id) {
   answered_early_.push_back(id);
 }
 
+void Http2Client::on_reset(Http2Id id) {
+  if (Stream* const stream = awaited(id)) stream->was_reset = true;
+}
+
+// The library gives the code `refused` for both proofs that a request has not run. A server's own reset is no
+// proof, whatever RFC 9113 says: HAProxy sends that code when the server behind it dies after the work.
 void Http2Client::on_close(Http2Id id, Http2Code code) {
   if (code == Http2Code::needs_http1) server_needs_http1_ = true;
   if (Stream* const stream = awaited(id)) {
-    // A server that has begun to answer has looked at it, whatever it says now.
-    if (code == Http2Code::refused && stream->head_bytes == 0) {
-      end(*stream, Kind::refused, {Errc::unavailable, "it refused the request unread"});
-    } else if (code == Http2Code::needs_http1) {
-      end(*stream, Kind::needs_http1, {Errc::unavailable, "it asked for HTTP/1.1"});
-    } else {
+    if (stream->was_reset) {
       end(*stream, Kind::broken,
-          {Errc::unavailable, fmt::format("the stream was reset with the code {}", fmt::underlying(code))});
+          {Errc::unavailable,
+           code == Http2Code::needs_http1
+               ? "it asked for HTTP/1.1"
+               : fmt::format("the stream was reset with the code {}", fmt::underlying(code))});
+    } else if (code == Http2Code::refused && stream->head_bytes == 0) {
+      end(*stream, Kind::unsent, {Errc::unavailable, "it took no more requests on that connection"});
+    } else {
+      server_needs_http1_ = server_needs_http1_ || code != Http2Code::refused;
+      end(*stream, Kind::broken, {Errc::unavailable, "its response is not valid HTTP/2"});
     }
   }
   streams_.erase(id);
@@ -176,7 +189,7 @@ void Http2Client::on_broken(const Error& error) {
   state_ = State::closed;
   deadline_.cancel();
   for (auto& [id, stream] : streams_) {
-    if (stream.done) end(stream, server_needs_http1_ ? Kind::needs_http1 : Kind::broken, error);
+    if (stream.done) end(stream, Kind::broken, error);
   }
   streams_.clear();
   settle();

@@ -10,10 +10,9 @@ namespace keel {
 struct Http2Outcome {
   enum class Kind : uint8_t {
     whole,
-    refused,      // The server has said that it did not look at it: REFUSED_STREAM, or a GOAWAY below its id.
-    needs_http1,  // HTTP_1_1_REQUIRED, which does not say whether it did.
-    too_large,    // The response's body.
-    broken,
+    unsent,     // Its head was never written, or its id is above the last that a GOAWAY names.
+    too_large,  // The response's body.
+    broken,     // It may have run.
   };
 
   Kind kind = Kind::broken;
@@ -44,12 +43,16 @@ class Http2Client final : Http2Link::Owner {
   State state() const { return state_; }
   // Set if it closed while it was opening. No request was sent then.
   const std::optional<Error>& failure_to_open() const { return failure_to_open_; }
+  // It has asked for that, or has given a response that HTTP/2 does not allow.
   bool server_needs_http1() const { return server_needs_http1_; }
   bool is_done() const { return state_ >= State::closing && awaited_ == 0; }  // It is of no more use.
   size_t open_streams() const { return streams_.size(); }
   size_t free_streams() const;
   Time heard_at() const { return link_.heard_at(); }
   const TlsStream& stream() const { return *stream_; }
+
+  bool has_delivered(Http2Id id) const;  // The server's kernel has acknowledged all of the request.
+  void write_until(Time last) { stream_->write_until(last); }
 
   // Retires it if the kernel knows that a new request would meet a close, or a dead link.
   void check_socket();
@@ -69,6 +72,7 @@ class Http2Client final : Http2Link::Owner {
     Http2Outcome outcome;
     size_t head_bytes = 0;
     bool has_head = false;
+    bool was_reset = false;  // By the server.
   };
 
   void on_field(Http2Id id, std::string_view name, std::string_view value) override;
@@ -76,6 +80,7 @@ class Http2Client final : Http2Link::Owner {
   void on_data(Http2Id id, std::string_view piece) override;
   void on_end(Http2Id id) override;
   void on_close(Http2Id id, Http2Code code) override;
+  void on_reset(Http2Id id) override;
   void on_settings() override;
   void on_goaway(Http2Code code) override;
   void settle() override;

@@ -98,6 +98,7 @@ struct Http2Callbacks {
     const bool is_answer = !is_part && (head.flags & NGHTTP2_FLAG_ACK) != 0;
     if (head.type == NGHTTP2_HEADERS) link.owner_.on_head(head.stream_id, is_last);
     if (is_last) link.owner_.on_end(head.stream_id);
+    if (head.type == NGHTTP2_RST_STREAM) link.owner_.on_reset(head.stream_id);
     if (head.type == NGHTTP2_SETTINGS && !is_answer) link.owner_.on_settings();
     if (head.type == NGHTTP2_GOAWAY) link.owner_.on_goaway(Http2Code{frame->goaway.error_code});
     if (head.type == NGHTTP2_PING && is_answer) {
@@ -147,6 +148,9 @@ struct Http2Callbacks {
     nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, on_frame);
     nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, on_close);
     nghttp2_session_callbacks_set_send_data_callback(callbacks, send_data);
+    // A firewall may put a control byte in a cookie. A client drops that field, and keeps the response.
+    if (end == Http2Link::End::client)
+      nghttp2_session_callbacks_set_on_invalid_header_callback(callbacks, [](auto...) { return 0; });
     nghttp2_option_set_no_closed_streams(options, 1);  // They serve only priorities, which are obsolete.
     nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(options, 1);  // HTTP/1.1 allows it.
     // A reset stream keeps its credit here, so a client that cancels many need not lose its connection.
@@ -250,6 +254,10 @@ void Http2Link::say_goodbye() {
 
 bool Http2Link::takes_requests() const {
   return !is_broken_ && nghttp2_session_check_request_allowed(session_.get()) != 0;
+}
+
+bool Http2Link::has_written(Http2Id id) const {
+  return !write_is_due_ && nghttp2_session_get_stream_local_close(session_.get(), id) != 0;
 }
 
 size_t Http2Link::peers_stream_limit() const {

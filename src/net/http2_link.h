@@ -41,6 +41,7 @@ class Http2Link {
     virtual void on_data(Http2Id id, std::string_view piece) = 0;
     virtual void on_end(Http2Id id) = 0;  // The peer's message is whole.
     virtual void on_close(Http2Id id, Http2Code code) = 0;
+    virtual void on_reset(Http2Id) {}                       // By the peer. `on_close` follows.
     virtual void on_sent(Http2Id, bool /*wants_piece*/) {}  // Some of a body has left.
     virtual void on_settings() {}
     virtual void on_goaway(Http2Code) {}
@@ -70,6 +71,7 @@ class Http2Link {
 
   bool takes_requests() const;
   bool is_backed_up() const { return is_backed_up_; }  // The kernel has not taken all that was sent.
+  bool has_written(Http2Id id) const;                  // It has taken all of this stream's message.
   size_t peers_stream_limit() const;
   Time heard_at() const { return heard_at_; }
   // All that has been read since the last `settle` arrived after this.

@@ -324,12 +324,12 @@ void HttpPool::ended(CallId id, Http2Outcome outcome) {
   const auto call = calls_.find(id);
   if (call == calls_.end()) return;
   const auto shared = shared_.find(std::exchange(call->second.shared, 0));
-  if (outcome.kind == Kind::refused && ++call->second.refusals <= kMostRefusals) {
+  if (outcome.kind == Kind::unsent && ++call->second.refusals <= kMostRefusals) {
     waiting_.insert(id);
     return dispatch();
   }
   if (outcome.kind != Kind::whole) {
-    return finish(id, fail(outcome.kind == Kind::refused ? Errc::unavailable : Errc::unknown,
+    return finish(id, fail(outcome.kind == Kind::unsent ? Errc::unavailable : Errc::unknown,
                            "no answer from {}: {}", address_, outcome.error.message));
   }
   if (shared != shared_.end() && should_leave(outcome.status, address_, shared->second.stream().socket()))

@@ -40,6 +40,11 @@ void reset_at_close(int descriptor, bool reset) {
   ::setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 
+void limit_stall(int descriptor, Duration longest) {
+  const auto ms = static_cast<int>(std::min<int64_t>(longest / 1ms, INT32_MAX));
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, sizeof ms);
+}
+
 void narrow_receive_window(int descriptor) {
   const auto window = static_cast<int>(
       std::clamp<uint64_t>(info_of(descriptor).tcpi_rcv_rtt * kBytesPerMicrosecond, kLeastWindow, INT32_MAX));

@@ -30,6 +30,9 @@ void watch_peer(int descriptor, Watch watch);
 // link returns.
 void reset_at_close(int descriptor, bool reset);
 
+// The kernel drops the connection once the peer has taken nothing for so long, even if the process is frozen.
+void limit_stall(int descriptor, Duration longest);
+
 // Left alone, the kernel lets tens of megabytes queue for a receiver that is slower than its sender, and
 // nothing can overtake them. This holds the window to what the round trip needs. The kernel widens it
 // again, so repeat it while bulk data flows.

@@ -337,6 +337,8 @@ void TlsStream::encrypt(std::string_view bytes) {
 Result<bool> TlsStream::flush() {
   encrypt(plain_);
   give_back(plain_, spares().plain);
+  if (last_write_ != Time::max() && sent_ < encrypted_.size() && steady_now() >= last_write_)
+    error_ = ETIMEDOUT;
   if (error_ == 0 && sent_ < encrypted_.size()) {
     const ssize_t sent =
         ::send(socket_->descriptor(), encrypted_.data() + sent_, encrypted_.size() - sent_, MSG_NOSIGNAL);

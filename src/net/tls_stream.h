@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "net/socket.h"
 #include "net/tls.h"
 
@@ -55,6 +56,9 @@ class TlsStream {
   void write(std::string_view bytes);
   void reserve(size_t size);  // Makes room at once for writes of this much.
   Result<bool> flush();
+  // From then on `flush` fails rather than send a byte. No timer can do that, since a process that was frozen
+  // may write before its timers run.
+  void write_until(Time last) { last_write_ = last; }
   void ping();        // Sends what the peer's TLS consumes unseen, for its kernel to acknowledge.
   void end_output();  // After the last flush: tells the peer that nothing was cut off.
 
@@ -85,6 +89,7 @@ class TlsStream {
   bool was_asked_again_ = false;
   Input input_ = Input::open;
   int error_ = 0;
+  Time last_write_ = Time::max();
 };
 
 }  // namespace keel

@@ -55,6 +55,7 @@ void HttpsPool::dial() {
                  TlsClient{.server = address.host, .ticket = ticket_},
                  [this, place](Result<std::unique_ptr<TlsStream>> stream) {
                    dials_.erase(place);
+                   if (!stream) ticket_ = nullptr;  // The service may fail only those that resume.
                    stream ? adopt(std::move(*stream)) : turn_back(stream.error().message);
                  });
 }
@@ -62,6 +63,7 @@ void HttpsPool::dial() {
 void HttpsPool::adopt(std::unique_ptr<TlsStream> stream) {
   const auto connection = idle_.emplace(idle_.end(), std::move(stream), executor_);
   reset_at_close(connection->stream->socket().descriptor(), true);
+  service_->prepare(connection->stream->socket());
   await_input(connection);
   rest(connection, std::max<Duration>(service_->config.idle, 100ms));
 }
@@ -90,7 +92,10 @@ void HttpsPool::transmit(Place connection) {
   const std::string head = service_->head_of(errand.request);
   if (!errand.permit.holds(steady_now())) return errand.done({Delivery::unsent});
   // If the write fails, so does the read, after any early answer that explains why.
-  connection->writer.send(head, std::move(errand.request.body), [](const Result<>&) {});
+  connection->has_written = false;
+  connection->stream->write_until(errand.permit.cut_off);
+  connection->writer.send(head, std::move(errand.request.body),
+                          [connection](const Result<>& sent) { connection->has_written = sent.has_value(); });
   busy_.splice(busy_.end(), idle_, connection);
   connection->reader.emplace(errand.request.method == "HEAD", service_->has_credentials());
   connection->target = std::move(errand.request.target);
@@ -99,6 +104,12 @@ void HttpsPool::transmit(Place connection) {
     Attempt attempt = connection->reader->end(false);
     attempt.why = service_->why_overdue(attempt.status);
     finish(connection, std::move(attempt));
+  });
+  if (errand.permit.cut_off > steady_now() + service_->config.timeout) return;
+  connection->cut_off.at(errand.permit.cut_off, [this, connection] {
+    if (connection->has_written && !tcp_health(connection->stream->socket().descriptor()).pending)
+      return connection->stream->write_until(Time::max());
+    finish(connection, HttpsService::cut_off(connection->reader->end(false).status));
   });
 }
 
@@ -129,10 +140,15 @@ Attempt HttpsPool::after_break(Connection& connection, const Error& error) {
 
 void HttpsPool::finish(Place connection, Attempt attempt) {
   service_->fit_for_program(attempt, connection->target);
-  const bool is_whole = !attempt.response.empty() && !connection->writer.busy();
+  // An orderly close would go on sending the rest of a request that was answered early.
+  const bool is_whole = !attempt.response.empty() && connection->has_written;
+  const bool leaves = service_->should_leave(connection->stream->socket(), attempt.status);
+  connection->cut_off.cancel();
+  connection->stream->write_until(Time::max());
   std::exchange(connection->done, nullptr)(std::move(attempt));
   if (is_whole && !std::exchange(connection->gave_ticket, true)) ticket_ = connection->stream->ticket();
-  if (is_whole && connection->reader->keeps_connection()) {
+  if (leaves) idle_.clear();
+  if (is_whole && !leaves && connection->reader->keeps_connection()) {
     connection->reader.reset();
     idle_.splice(idle_.end(), busy_, connection);
     await_input(connection);

@@ -23,11 +23,13 @@ class HttpsPool {
  private:
   struct Connection {
     Connection(std::unique_ptr<TlsStream> opened, const Executor& executor)
-        : stream(std::move(opened)), timer(executor) {}
+        : stream(std::move(opened)), timer(executor), cut_off(executor) {}
 
     const std::unique_ptr<TlsStream> stream;
     HttpWriter writer{*stream};
     Timer timer;
+    Timer cut_off;
+    bool has_written = false;  // The kernel has taken all of the latest request.
     Time usable_until = Time::max();
     bool gave_ticket = false;
     std::optional<ResponseReader> reader;  // These three are set while it is busy.

@@ -8,6 +8,8 @@
 #include <boost/url/url.hpp>
 
 #include "config/files.h"
+#include "net/tcp.h"
+#include "net/tcp_health.h"
 #include "outlet/oauth_text.h"
 #include "protocol/calls/call_kind.h"
 #include "protocol/calls/call_text.h"
@@ -176,6 +178,21 @@ std::string HttpsService::head_of(const CallRequest& request) const {
   return head += "\r\n";
 }
 
+Attempt HttpsService::cut_off(uint32_t status) {
+  return {Delivery::unknown, "the request was still on its way as its key neared its end", status};
+}
+
+// Nothing is written in the last quarter of a key's lifetime, so the kernel has given up when that ends.
+void HttpsService::prepare(const Socket& socket) const {
+  constexpr Duration kKernelsOwnLimit = 15min;
+  const Duration quarter = config.terms.key_lifetime / 4;
+  if (quarter > 0s && quarter < kKernelsOwnLimit) limit_stall(socket.descriptor(), quarter);
+}
+
+bool HttpsService::should_leave(const Socket& socket, uint32_t status) const {
+  return status >= 502 && status <= 504 && demote_peer(config.address, socket);
+}
+
 std::string HttpsService::why_overdue(uint32_t status) const {
   return fmt::format("the service did not {} within {:g} s", status == 0 ? "answer" : "finish its response",
                      to_ms(config.timeout) / 1000);
@@ -217,10 +234,15 @@ void HttpsService::lead_back(std::string& response, const std::string& target) c
 // One may be a part of another, so each is looked for in the text as it came.
 void hide_credentials(std::string& response, const std::vector<std::string>& credentials) {
   const std::string original = response;
+  const auto hide = [&](std::string_view text) {
+    for (size_t at = original.find(text); at != std::string::npos; at = original.find(text, at + 1))
+      response.replace(at, text.size(), text.size(), '*');
+  };
+  const bool has_location = find_location(original).has_value();
   for (const std::string& secret : credentials) {
     if (secret.size() < kShortestCredential) continue;
-    for (size_t at = original.find(secret); at != std::string::npos; at = original.find(secret, at + 1))
-      response.replace(at, secret.size(), secret.size(), '*');
+    hide(secret);
+    if (has_location) hide(strictly('?' + secret).substr(1));  // As `lead_back` has written it.
   }
 }
 

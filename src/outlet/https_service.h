@@ -3,6 +3,7 @@
 #pragma once
 
 #include "config/http_outlet_config.h"
+#include "net/socket.h"
 #include "net/tls.h"
 
 namespace keel {
@@ -15,7 +16,11 @@ struct HttpsService {
   std::string path_of(const CallRequest& request) const;
   std::vector<CallField> fields_of(const CallRequest& request) const;  // All but Host.
   std::string head_of(const CallRequest& request) const;               // In HTTP/1.1.
-  std::string why_overdue(uint32_t status) const;                      // Which is 0 if none has come.
+  static Attempt cut_off(uint32_t status);   // One that has met its Permit::cut_off.
+  void prepare(const Socket& socket) const;  // Of a new connection.
+  // Whether a new connection may find an address of the service that works better.
+  bool should_leave(const Socket& socket, uint32_t status) const;
+  std::string why_overdue(uint32_t status) const;  // Which is 0 if none has come.
   void fit_for_program(Attempt& attempt, const std::string& target) const;
   // Makes the Location of a response mean to the program what it meant to the service.
   void lead_back(std::string& response, const std::string& target) const;

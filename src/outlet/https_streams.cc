@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kLeastIdle = 100ms;
 constexpr Duration kPingPatience = 2s;
+// Over HTTP/2 nginx ends the whole connection for a field that is too long, and with it the others' streams.
+constexpr size_t kLongestSharedHead = 4 * KiB;
 
 using State = Http2Client::State;
 using Kind = Http2Outcome::Kind;
@@ -48,7 +50,12 @@ HttpsStreams::HttpsStreams(Executor executor, std::shared_ptr<const HttpsService
 // A call that was made before its outlet had keys has none.
 bool HttpsStreams::takes(const CallRequest& request) const {
   const auto is_key = [this](const CallField& field) { return field.is(service_->config.terms.key_header); };
-  return !is_off_ &&
+  if (is_off_ || request.needs_http1) return false;
+  size_t head = request.target.size();
+  for (const std::vector<CallField>* fields : {&service_->fields, &request.fields}) {
+    for (const CallField& field : *fields) head += field.name.size() + field.value.size();
+  }
+  return head <= kLongestSharedHead &&
          (request.method.empty() || request.only_reads() || std::ranges::any_of(request.fields, is_key));
 }
 
@@ -81,7 +88,11 @@ void HttpsStreams::dial() {
 
 void HttpsStreams::dialled(Result<std::unique_ptr<TlsStream>> stream) {
   dial_.reset();
-  if (!stream) return turn_back(stream.error().message);
+  if (!stream) {
+    ticket_ = nullptr;  // The service may fail only those that resume.
+    return turn_back(stream.error().message);
+  }
+  service_->prepare((*stream)->socket());
   if (!(*stream)->speaks_http2()) {
     is_off_ = true;
     return fall_back_(std::exchange(waiting_, {}), std::move(*stream));
@@ -143,11 +154,15 @@ void HttpsStreams::transmit(uint64_t id, Connection& connection) {
   flight.head_only = request.method == "HEAD";
   flight.target = std::move(request.target);
   flight.done = std::move(errand.done);
-  flight.stream = connection.client.send(head, Bytes(std::move(request.body)),
-                                         lifetime_.guard([this, number](const Http2Outcome& outcome) {
-                                           finish(number, attempt_of(flights_.at(number), outcome));
-                                         }));
+  flight.stream = connection.client.send(
+      head, Bytes(std::move(request.body)), lifetime_.guard([this, number](const Http2Outcome& outcome) {
+        if (const auto found = flights_.find(number); found != flights_.end())
+          finish(number, attempt_of(found->second, outcome));
+      }));
   flight.timer.after(service_->config.timeout, [this, number] { time_out(number); });
+  set_cut_off(connection, {flight.cut_off = errand.permit.cut_off, number}, true);
+  if (flight.cut_off <= steady_now() + service_->config.timeout + kPingPatience)
+    flight.cut_off_timer.at(flight.cut_off, [this, number] { cut_off(number); });
   ++connection.flights;
   if (std::exchange(connection.is_resting, false)) connection.idle_timer.cancel();
 }
@@ -165,6 +180,21 @@ void HttpsStreams::time_out(uint64_t id) {
   flight.timer.after(kPingPatience, [&client] { client.abort({Errc::unavailable, "it answers no PING"}); });
 }
 
+// Frames that are encrypted cannot be taken back one by one, so the whole connection pays for a late request.
+void HttpsStreams::cut_off(uint64_t id) {
+  const Flight& flight = flights_.at(id);
+  Connection& connection = connections_.at(flight.connection);
+  connection.client.has_delivered(flight.stream)
+      ? set_cut_off(connection, {flight.cut_off, id}, false)
+      : connection.client.abort({Errc::unavailable, HttpsService::cut_off(0).why});
+}
+
+void HttpsStreams::set_cut_off(Connection& connection, std::pair<Time, uint64_t> flight, bool holds) {
+  auto& all = connection.cut_offs;
+  holds ? void(all.insert(all.end(), flight)) : void(all.erase(flight));
+  connection.client.write_until(all.empty() ? Time::max() : all.begin()->first);
+}
+
 Attempt HttpsStreams::attempt_of(const Flight& flight, const Http2Outcome& outcome) const {
   const auto status = static_cast<uint32_t>(outcome.status);
   switch (outcome.kind) {
@@ -175,24 +205,29 @@ Attempt HttpsStreams::attempt_of(const Flight& flight, const Http2Outcome& outco
       service_->fit_for_program(attempt, flight.target);
       return attempt;
     }
-    case Kind::refused:
-      return {Delivery::unsent, "the service refused the request unread"};
+    case Kind::unsent:
+      return {Delivery::unsent, "the service closed its connection to new requests"};
     case Kind::too_large:
       return {.delivery = Delivery::answered, .status = status};
-    case Kind::needs_http1:
     case Kind::broken:
       break;
   }
   return {.delivery = Delivery::unknown,
           .why = "the service gave no whole response: " + outcome.error.message,
           .status = status,
-          .is_unreadable = outcome.error.code == Errc::too_large};
+          .is_unreadable = outcome.error.code == Errc::too_large,
+          .stream_broke = true};
 }
 
 void HttpsStreams::finish(uint64_t id, Attempt attempt) {
   const auto flight = flights_.extract(id);
-  if (const auto found = connections_.find(flight.mapped().connection); found != connections_.end())
-    --found->second.flights;
+  if (const auto found = connections_.find(flight.mapped().connection); found != connections_.end()) {
+    Connection& connection = found->second;
+    --connection.flights;
+    set_cut_off(connection, {flight.mapped().cut_off, id}, false);
+    if (service_->should_leave(connection.client.stream().socket(), attempt.status))
+      connection.client.retire();
+  }
   flight.mapped().done(std::move(attempt));
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "net/http2_client.h"
 #include "net/tls_dial.h"
@@ -36,11 +37,12 @@ class HttpsStreams {
     Timer idle_timer;
     Http2Client client;
     size_t flights = 0;
+    std::set<std::pair<Time, uint64_t>> cut_offs;  // Of the flights that may have more to write.
     bool has_opened = false;
     bool is_resting = false;
   };
   struct Flight {
-    explicit Flight(const Executor& executor) : timer(executor) {}
+    explicit Flight(const Executor& executor) : timer(executor), cut_off_timer(executor) {}
 
     uint64_t connection = 0;
     Http2Id stream = 0;
@@ -48,6 +50,8 @@ class HttpsStreams {
     std::string target;
     std::function<void(Attempt)> done;
     Timer timer;
+    Time cut_off = Time::max();
+    Timer cut_off_timer;
     // It has timed out, but its request may still be on the way. A later attempt must not overtake that.
     std::optional<Attempt> overdue;
   };
@@ -59,6 +63,8 @@ class HttpsStreams {
   void review(uint64_t id);
   void transmit(uint64_t id, Connection& connection);
   void time_out(uint64_t id);
+  void cut_off(uint64_t id);
+  static void set_cut_off(Connection& connection, std::pair<Time, uint64_t> flight, bool holds);
   Attempt attempt_of(const Flight& flight, const Http2Outcome& outcome) const;
   void finish(uint64_t id, Attempt attempt);
 

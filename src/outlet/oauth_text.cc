@@ -33,16 +33,16 @@ Result<std::optional<Duration>> lifetime_in(const Json& body) {
   const auto found = body.find("expires_in");
   if (found == body.end() || found->is_null()) return std::nullopt;
   const std::string text = text_in(body, "expires_in");
-  double seconds = 0;
+  double seconds = -1;
   if (found->is_number()) {
     seconds = found->get<double>();
   } else if (std::from_chars(text.data(), text.data() + text.size(), seconds).ptr !=
              text.data() + text.size()) {
-    seconds = 0;
+    seconds = -1;
   }
-  if (seconds > 0)
+  if (seconds >= 0)
     return std::chrono::round<Duration>(std::min(std::chrono::duration<double>(seconds), kLongestLifetime));
-  return fail(Errc::invalid, "its expires_in is not a number above 0");
+  return fail(Errc::invalid, "its expires_in is not a number of seconds");
 }
 
 }  // namespace
@@ -79,7 +79,8 @@ Result<Grant> read_grant(const Attempt& attempt) {
   if (token.empty()) return fail(Errc::invalid, "its answer is not JSON with an access_token");
   if (token.size() > kLongestToken || std::ranges::any_of(token, [](char c) { return c < ' ' || c > '~'; }))
     return fail(Errc::invalid, "its access_token does not fit into a header");
-  if (body.contains("token_type") && !boost::iequals(text_in(body, "token_type"), "Bearer"))
+  const std::string type = text_in(body, "token_type");  // The second spelling is Apigee's.
+  if (body.contains("token_type") && !boost::iequals(type, "Bearer") && !boost::iequals(type, "BearerToken"))
     return fail(Errc::invalid, "its token_type is not Bearer");
   return lifetime_in(body).map([&](std::optional<Duration> lifetime) { return Grant{token, lifetime}; });
 }

@@ -29,13 +29,14 @@ TEST(OauthText, TakesAGrantAsServersReallyWriteIt) {
   EXPECT_EQ(read(R"({"access_token": "t", "token_type": "Bearer", "expires_in": "3599"})")->lifetime, 3599s);
   EXPECT_EQ(read(R"({"access_token": "t", "expires_in": 1e300})")->lifetime, 24h * 365);
   EXPECT_EQ(read(R"({"access_token": "t", "expires_in": null})")->lifetime, std::nullopt);
+  EXPECT_EQ(read(R"({"access_token": "t", "token_type": "BearerToken", "expires_in": 0})")->lifetime, 0s);
   EXPECT_EQ(read(R"({"access_token": "a\/b"})")->token, "a/b");
 }
 
 TEST(OauthText, RefusesAGrantThatItCannotUse) {
   for (const char* body :
        {"", "t", "[]", "null", R"({"access_token": 5})", R"({"access_token": "a\r\nHost: b"})",
-        R"({"access_token": "t", "token_type": "DPoP"})", R"({"access_token": "t", "expires_in": 0})",
+        R"({"access_token": "t", "token_type": "DPoP"})", R"({"access_token": "t", "expires_in": -1})",
         R"({"access_token": "t", "expires_in": "soon"})", R"({"access_token": "t", "expires_in": "nan"})",
         R"({"access_token": "t", "expires_in": [1]})"})
     EXPECT_FALSE(read(body)) << body;

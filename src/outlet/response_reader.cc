@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "files/compression.h"
+#include "outlet/response_mender.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/limits.h"
 
@@ -123,6 +124,7 @@ struct ResponseReader::State {
   bool head_only = false;
   bool unpacks = false;
   std::optional<http::response_parser<http::string_body>> parser;
+  ResponseMender mender;
   std::string unparsed;
   size_t head_bytes = 0;
   bool at_start = true;  // The parser has taken nothing of this response.
@@ -136,8 +138,9 @@ ResponseReader::ResponseReader(bool head_only, bool unpacks) : state_(new State{
 ResponseReader::~ResponseReader() = default;
 
 Attempt ResponseReader::add(std::string_view bytes) {
-  auto& [head_only, unpacks, parser, unparsed, head_bytes, at_start, status] = *state_;
-  std::string_view rest = unparsed += bytes;
+  auto& [head_only, unpacks, parser, mender, unparsed, head_bytes, at_start, status] = *state_;
+  mender.add(bytes, unparsed);
+  std::string_view rest = unparsed;
   boost::beast::error_code error;
   while (!rest.empty() && !error && !parser->is_done()) {
     const bool in_head = !parser->is_header_done();
@@ -159,7 +162,8 @@ Attempt ResponseReader::add(std::string_view bytes) {
 
 Attempt ResponseReader::end(bool announced) {
   const auto& parser = *state_->parser;
-  const uint32_t status = state_->status;
+  const uint32_t status =
+      state_->at_start && state_->unparsed.empty() ? status_at(state_->mender.held()) : state_->status;
   if (status == 0) return {Delivery::unknown, "the service closed the connection before it had answered"};
   if (announced && parser.is_header_done() && parser.need_eof()) return state_->result({});
   return {Delivery::unknown, fmt::format("the service's response with the status {} was cut off", status),
@@ -167,7 +171,8 @@ Attempt ResponseReader::end(bool announced) {
 }
 
 bool ResponseReader::keeps_connection() const {
-  return state_->parser->is_done() && state_->parser->keep_alive() && state_->unparsed.empty();
+  return state_->parser->is_done() && state_->parser->keep_alive() && state_->unparsed.empty() &&
+         state_->mender.held().empty();
 }
 
 }  // namespace keel

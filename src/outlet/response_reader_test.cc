@@ -29,6 +29,28 @@ TEST(ResponseReader, NoPartOfAResponseIsTakenForTheWhole) {
   }
 }
 
+TEST(ResponseReader, TakesWhatHasOneReading) {
+  for (const std::string_view text :
+       {"HTTP/1.1 201\r\nA: 1 2\r\nContent-Length: 2\r\n\r\nab",
+        "\r\nHTTP/1.1 201\nA: 1 2\nContent-Length: 2\n\nab",
+        "HTTP/1.1  201 \r\nA : 1\0012\r\nContent-Length: 2\r\ncontent-length: 2\r\n\r\nab",
+        "HTTP/1.1 201\r\nA: 1\r2\r\nTransfer-Encoding: chunked\r\nTransfer-Encoding: chunked\r\n\r\n"
+        "1 \r\na\r\n1\nb\n0 \r\n\r\n"}) {
+    for (size_t size = 1; size < text.size(); ++size) {
+      EXPECT_EQ(read(text, size).response.view(),
+                "HTTP/1.1 201 Created\r\nA: 1 2\r\nContent-Length: 2\r\n\r\nab");
+      EXPECT_EQ(read(text.substr(0, size)).delivery, Delivery::unknown) << size;
+    }
+  }
+}
+
+TEST(ResponseReader, RefusesWhatHasTwo) {
+  for (const char* framing : {"Content-Length: 1\r\nContent-Length: 2", "Content-Length: 1\001",
+                              "Content-Length: 1\r\nTransfer-Encoding: chunked"})
+    EXPECT_TRUE(
+        read(fmt::format("HTTP/1.1 201 Made\r\n{}\r\n\r\n1\r\na\r\n0\r\n\r\n", framing)).is_unreadable);
+}
+
 TEST(ResponseReader, ABodyOverTheLimitLeavesOnlyItsStatus) {
   for (const size_t size : {limits::kCallBody, limits::kCallBody + 1}) {
     const std::string body(size, 'x');

@@ -9,6 +9,7 @@ constexpr Duration kFirstPatience = 2s;
 constexpr Duration kLongestMargin = 30s;
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 30s;
+constexpr int kMostStaleTokens = 3;
 
 }  // namespace
 
@@ -16,6 +17,7 @@ TokenSource::TokenSource(const Executor& executor, const HttpsService& service, 
     : executor_(executor),
       request_(service.token_request),
       server_(service.token_server->config.authority),
+      timeout_(service.token_server->config.timeout),
       pool_(executor, service.token_server, std::move(source)),
       next_request_(executor) {}
 
@@ -33,9 +35,11 @@ void TokenSource::take_token_of(const TokenSource& earlier) {
 void TokenSource::await(Waiter waiter) {
   const Time now = steady_now();
   const bool has_one = token_ && now < token_->expires && !was_refused_;
-  if ((!has_one || now >= token_->renew_at) && requests_out_ == 0 && now >= failure_ends_)
-    fetch(kFirstPatience);
-  !has_one&& requests_out_ > 0 ? waiting_.push_back(std::move(waiter)) : answer(waiter, now);
+  if ((!has_one || now >= token_->renew_at) && !round_ && now >= failure_ends_) {
+    round_ = {now + timeout_, kFirstPatience};
+    fetch();
+  }
+  !has_one&& round_ ? waiting_.push_back(std::move(waiter)) : answer(waiter, now);
 }
 
 void TokenSource::answer(const Waiter& waiter, Time now) const {
@@ -44,9 +48,9 @@ void TokenSource::answer(const Waiter& waiter, Time now) const {
 }
 
 // One request that hangs must not hold up all the calls, so others join it, and the first token counts.
-void TokenSource::fetch(Duration patience) {
-  ++requests_out_;
-  next_request_.after(patience, [this, patience] { fetch(2 * patience); });
+void TokenSource::fetch() {
+  ++round_->requests_out;
+  fetch_after(std::exchange(round_->patience, 2 * round_->patience));
   const auto taken =
       life_.guard([this, asked_at = steady_now()](const Attempt& attempt) { take(attempt, asked_at); });
   pool_.send(request_, Permit::always(), [executor = executor_, taken](Attempt attempt) {
@@ -54,19 +58,32 @@ void TokenSource::fetch(Duration patience) {
   });
 }
 
+void TokenSource::fetch_after(Duration pause) {
+  round_->next_request = steady_now() + pause;
+  next_request_.at(round_->next_request, [this] {
+    if (round_->requests_out == 0 || steady_now() < round_->last_request) fetch();
+  });
+}
+
 void TokenSource::take(const Attempt& attempt, Time asked_at) {
-  next_request_.cancel();
   const Time now = steady_now();
+  bool is_stale = false;
   const Result<AccessToken> token =
       read_grant(attempt).and_then([&](const Grant& grant) -> Result<AccessToken> {
         if (!grant.lifetime) return AccessToken{grant.token};
         const Time expires = asked_at + *grant.lifetime - std::min(*grant.lifetime / 10, kLongestMargin);
-        if (now >= expires) return fail(Errc::unavailable, "its token may have expired before it came");
+        is_stale = now >= expires;
+        if (is_stale) return fail(Errc::unavailable, "its token may have expired before it came");
         return AccessToken{grant.token, asked_at + *grant.lifetime / 2, expires};
       });
+  --round_->requests_out;
+  // Some servers repeat one token until it expires.
+  if (is_stale && ++round_->stale_tokens <= kMostStaleTokens) return fetch_after(kShortestPause);
   // A slow server may have refused this one only because it is still working on another.
-  if (--requests_out_ > 0 && !token) return;
-  requests_out_ = 0;
+  if (!token && round_->requests_out > 0)
+    return fetch_after(std::max(round_->next_request - now, std::min(attempt.retry_after, kLongestPause)));
+  next_request_.cancel();
+  round_.reset();
   life_.renew();
   if (token) {
     token_ = *token;

@@ -28,19 +28,30 @@ class TokenSource {
     bool needs_new = false;
   };
 
+  // The requests for one token, which all waiters share.
+  struct Round {
+    Time last_request;  // None begins after this, so that the waiters hear of a failure.
+    Duration patience{};
+    Time next_request{};
+    size_t requests_out = 0;
+    int stale_tokens = 0;
+  };
+
   void await(Waiter waiter);
   void answer(const Waiter& waiter, Time now) const;
-  void fetch(Duration patience);
+  void fetch();
+  void fetch_after(Duration pause);
   void take(const Attempt& attempt, Time asked_at);
 
   const Executor executor_;
   const CallRequest request_;
   const std::string server_;
+  const Duration timeout_;
   HttpsPool pool_;
   Timer next_request_;
   std::optional<AccessToken> token_;
   bool was_refused_ = false;  // That one.
-  size_t requests_out_ = 0;
+  std::optional<Round> round_;
   std::vector<Waiter> waiting_;
   // A server may lock out a client that keeps failing, so a failure that it has seen stands for a while.
   Error failure_;

@@ -96,7 +96,8 @@ def main(folder: Path) -> bool:
             try:
                 cluster.add_settings(f'[outlets.receiver]\nkind = "http"\nurl = "https://{address}"\n'
                                      'ca = "ca.pem"\nidempotency_header = "Idempotency-Key"\n'
-                                     'key_lifetime_s = 86400\n[outlets.peer]\nkind = "vm"\nvm = "peer"\n')
+                                     'key_lifetime_s = 86400\nhttp2 = true\n'
+                                     '[outlets.peer]\nkind = "vm"\nvm = "peer"\n')
                 create(cluster, parts, "bench", "h1,h2,h3", "--outlet=default", "--outlet=receiver",
                        "--outlet=peer", "--key-room=8G")
                 create(cluster, parts, "peer", "h2,h3,h1", "--key-room=8M")

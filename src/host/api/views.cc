@@ -333,8 +333,11 @@ Json outlets_json(const Overview& overview) {
     if (!report.outlet_digests.empty()) hosts[name] = report.outlet_digests;
   }
   const OutletDigests usual = usual_outlets(hosts);
-  Json out{{"usual", Json::object()}, {"odd", Json::array()}};
-  for (const auto& [outlet, digest] : usual) out["usual"][outlet] = to_hex(digest);
+  Json out{{"usual", Json::object()}, {"usual_transports", Json::object()}, {"odd", Json::array()}};
+  for (const auto& [outlet, digest, transport] : usual) {
+    out["usual"][outlet] = to_hex(digest);
+    if (transport != 0) out["usual_transports"][outlet] = to_hex(transport);
+  }
   for (const auto& [name, own] : hosts) {
     if (const std::string what = differences(own, usual); !what.empty())
       out["odd"].push_back({{"host", name.value}, {"what", what}});

@@ -25,6 +25,7 @@ struct CallRequest {
   std::string target;  // What follows the outlet's own path.
   std::vector<CallField> fields;
   std::string body;
+  bool needs_http1 = false;  // An earlier attempt's stream has broken.
 
   bool only_reads() const { return method == "GET" || method == "HEAD"; }
 };
@@ -50,6 +51,8 @@ struct Permit {
   std::shared_ptr<const std::atomic<Time>> lease;
   Time expires = Time::max();  // With the request's key, or its token.
   std::shared_ptr<const std::atomic<bool>> revoked;
+  // No byte of it is written from then on. Unless all of it has arrived by then, its connection is reset.
+  Time cut_off = Time::max();
 
   static Permit always() { return {std::make_shared<std::atomic<Time>>(Time::max())}; }
   static Permit never() { return {std::make_shared<std::atomic<Time>>(kLongAgo)}; }
@@ -62,7 +65,7 @@ class CallOutlet {
 
   virtual const CallTerms& terms() const = 0;
   // Makes one attempt, which waits for no other, and ends in a bounded time. It asks the permit once it has a
-  // connection, just before it writes.
+  // connection, just before it begins to write.
   virtual void send(CallRequest request, Permit permit, std::function<void(Attempt)> done) = 0;
   // Whether this host can connect to the service. It sends no request.
   virtual void ping(Callback<> done) = 0;

@@ -9,6 +9,7 @@ namespace keel {
 struct OutletDigest {
   std::string outlet;
   uint64_t digest = 0;
+  uint64_t transport = 0;  // Of how it uses connections. 0 from a host of 0.7.0 or before.
 };
 
 using OutletDigests = std::vector<OutletDigest>;

@@ -32,6 +32,7 @@ struct Attempt {
   // It counts as unsent: the host got no OAuth token, or the service turned each one away with 401.
   bool lacks_token = false;
   bool is_unreadable = false;  // A response came, but its head is over the limit, or it is not HTTP.
+  bool stream_broke = false;   // HTTP/2 may be to blame.
 };
 
 // From a host that has ceased to hold a VM, to its holder. It is repeated until it has been taken.

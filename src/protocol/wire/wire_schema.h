@@ -102,7 +102,7 @@ KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner)
 KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number), (480, name_reused));
 KEEL_FIELDS(CallId, (1, generation), (2, number));
 KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after),
-            (640, lacks_token), (641, is_unreadable));
+            (640, lacks_token), (641, is_unreadable), (800, stream_broke));
 KEEL_FIELDS(ClockReading, (1, clock), (2, time));
 KEEL_FIELDS(network::TunnelUses, (1, ports), (2, targets));
 using SubmitAnswer = decltype(Submitted::answer);
@@ -144,7 +144,7 @@ KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp
             (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
             (19, proposed), (156, mending), (157, lost_commit), (520, labels), (560, end_unknown),
             (561, votes), (640, originals), (702, rules_change));
-KEEL_FIELDS(OutletDigest, (1, outlet), (2, digest));
+KEEL_FIELDS(OutletDigest, (1, outlet), (2, digest), (800, transport));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostSilence, (1, host), (2, length));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
