@@ -61,6 +61,45 @@ def test_another_request_with_a_used_key_is_refused_and_erases_nothing(relay):
     assert (len(place.arrivals), other.arrivals) == (1, [])
 
 
+def test_two_different_keys_are_refused(c, receiver, program):
+    reconfigure(c, receiver.table("traced", 'idempotency_header = "X-Request-ID"\nkey_lifetime_s = 86400'))
+    relay = Relay(c, program, "--outlet", "traced", receiver=receiver)
+    place = relay.place(outlet="traced")
+    got = [relay.call(place, headers={"Idempotency-Key": "k", "X-Request-ID": other}).verdict
+           for other in ("try-1", "k", "k")]
+    assert (got, len(place.arrivals)) == ([(400, "invalid"), (201,), (201,)], 1)
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+@pytest.mark.parametrize("declared", ["varying_headers", "renewed_headers"])
+def test_a_new_token_is_sent_although_the_old_ones_refusal_is_unread(c, receiver, program, declared):
+    reconfigure(c, receiver.table(declared, f'{declared} = ["X-Token"]\nidempotency_header = "Key"\n'
+                                            'key_lifetime_s = 86400'))
+    relay = Relay(c, program, "--outlet", declared, receiver=receiver)
+    place = relay.place(response(401), outlet=declared)
+    relay.call_and_leave(place, key="k\r\nX-Token: old")
+    relay.await_answers()
+    assert relay.call(place, headers={"Idempotency-Key": "k", "X-Token": "new"}).status == 201
+    keel(c, "vm", "delete", relay.name, "--accept-loss")
+
+
+def test_only_a_success_is_called_already_made(relay):
+    places = {status: relay.place(response(status)) for status in (201, 302)}
+    for status, place in places.items():
+        assert relay.call(place, key=f"k{status}").status == status
+    for number in range(5):
+        assert relay.call(relay.place(response(201, bytes(outlets.MIB))), key=f"large{number}").status == 201
+    got = [relay.call(place, key=f"k{status}").verdict for status, place in places.items()]
+    assert got == [(409, "already-made"), (302, "response-gone")]
+    assert [len(place.arrivals) for place in places.values()] == [1, 1]
+
+
+def test_a_response_that_stays_unreadable_ends_in_doubt(relay):
+    place = relay.place(*[response(201, b"", "Long: " + "x" * 17000)] * 9, outlet="keyed")
+    assert (relay.call(place).verdict, len(place.arrivals)) == ((502, "too-large"), 2)
+    assert [(call["state"], call["status"]) for call in relay.calls()] == [("in_doubt", 201)]
+
+
 def crash(c, relay):
     before = c.vm(relay.name)["program"]["restarts"]
     relay.put(b'{"exit": 3}')
@@ -238,7 +277,10 @@ def test_the_id_of_a_refusal_does_not_acknowledge_its_paid_retry(c, relay, by_ne
     relay.restart("--restart", "always", "--reconciles")
     place = relay.place(response(429), response(201))
     for tries in range(2):  # The second reads the status of the stored 429.
-        relay.call_and_leave(place, key="k", reads=tries * len("HTTP/1.1 429"))
+        if by_next_program and tries == 1:  # Nothing less frees an entry of the list.
+            assert relay.call(place, key="k").status == 429
+        else:
+            relay.call_and_leave(place, key="k", reads=tries * len("HTTP/1.1 429"))
         relay.await_answers()
         if by_next_program and tries == 0:
             crash(c, relay)

@@ -50,6 +50,23 @@ def test_a_call_that_another_vm_has_taken_is_given_up_into_doubt(c, pair):
     assert pair.fetch("held").verdict == (504, "in-doubt")
 
 
+def test_not_sent_is_refused_while_the_call_waits_at_the_other_vm(c, pair):
+    def resolve():
+        return keel(c, "vm", "calls", pair.caller.name, "--resolve", call["id"], "--as", "not-sent",
+                    "--without-proof")
+
+    pair.callee.restart("--concurrency", 1)
+    pair.call_and_leave("held")
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(pair.call, "/?tag=queued", key="queued")
+        wait_for(lambda: len(c.keel("vm", "requests", pair.callee.name)["requests"]) == 2, "it to wait there")
+        [call] = [each for each in pair.caller.calls() if each["key"] == "queued"]
+        c.keel("vm", "calls", pair.caller.name, "--give-up", call["id"])
+        assert waiting.result().verdict == (504, "in-doubt")
+    refused = resolve()
+    assert refused.returncode == REFUSED and "may still run it" in refused.stderr
+
+
 @pytest.mark.parametrize("has_ended", [False, True])
 def test_owed_calls_are_acknowledged_one_by_one(c, relay, has_ended):
     def listed():

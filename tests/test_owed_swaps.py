@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,9 +10,11 @@ import pytest
 from declarations import BETWEEN_REQUESTS
 from harness import wait_for
 from test_languages import GO, SOURCES, output
-from test_restart import REFUSED, keel, start, started
+from test_restart import REFUSED, STARTER, keel, start, started
 from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
+
+CLAIMANT = STARTER.with_name("claimant")
 
 
 @pytest.fixture
@@ -212,3 +215,15 @@ def test_the_list_shows_no_secret_and_goes_with_an_export(c, debtor, tmp_path):
     for vm in ("secretive", "copy"):
         swap, = owed(c, vm)["swaps"]
         assert swap["key"].startswith("*******") and b"hunter2" not in base64.b64decode(swap["key_base64"])
+
+
+@pytest.mark.parametrize("left_open", [1, 1024])
+def test_a_program_without_a_port_gets_no_earlier_ones_outcomes(c, left_open):
+    vm = f"claimant{left_open}"
+    started(c, "create", vm, "--run", "first", "--up-after", 0, "--", left_open, program=CLAIMANT)
+    c.wait_for_vm(vm, lambda now: now["owed_swaps"])
+    acknowledge(c, vm)
+    started(c, "restart", vm, "--run", "second", "--up-after", 0, "--", program=CLAIMANT)
+    console = f"/v1/vms/{vm}/console"
+    printed = wait_for(lambda: re.search(rb"(\S+) (made|refused)\n", c.call("GET", console).body), "its line")
+    assert printed.groups() == (b"own", b"refused")

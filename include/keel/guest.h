@@ -134,7 +134,9 @@ static inline int keel_reply(uint64_t ticket, const void* body, size_t size) {
  * -EMSGSIZE: the key is empty, or something is too long.
  * -ENODEV: the program has no such outlet.
  * -EAGAIN: the outlet has used its share of KEEL_MAX_OPEN_SWAPS, on swaps whose outcomes you have not
- * taken. Use keel_wait_for_outcome, and try again after that outlet's next one.
+ * taken. Use keel_wait_for_outcome, and try again after that outlet's next one. An earlier program's open
+ * swaps count too. You get none of their outcomes, but the wait ends with KEEL_NOTHING if only those make
+ * room.
  */
 static inline int64_t keel_swap_at(unsigned outlet, const void* key, size_t key_size, const void* expected,
                                    size_t expected_size, const void* value, size_t value_size) {

@@ -38,8 +38,9 @@ TEST(HttpsPool, LeavesAnAddressThatAnswers503) {
                                   .http2 = http2};
     HttpsPool pool(context.get_executor(), std::make_shared<HttpsService>(HttpsService{config, tls}), "");
     for (const uint32_t status : {503, 200}) {
-      const Result<Attempt> attempt = test::await<Attempt>(
-          context, [&](const auto& done) { pool.send({"GET", "/"}, Permit::always(), done); });
+      const Result<Attempt> attempt = test::await<Attempt>(context, [&](const auto& done) {
+        pool.send({"GET", "/"}, Permit::always(), done);
+      });
       EXPECT_EQ(attempt->status, status) << attempt->why;
     }
   }

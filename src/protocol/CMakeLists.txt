@@ -17,6 +17,7 @@ keel_library(keel_protocol
     calls/calls_offers.cc
     calls/calls_reports.cc
     calls/calls_sending.cc
+    calls/calls_settling.cc
     calls/calls_to_vms.cc
     calls/calls_tracing.cc
     calls/service_reply.cc

@@ -57,9 +57,10 @@ struct Context {
   bool leaving = false;
   Time many_lost_at = kLongAgo;  // When several hosts last fell silent together.
   Time next_handover = kLongAgo;
-  Time next_move_to_pages = kLongAgo;     // Of an inbox that an older release kept in the journal.
-  Time runner_failed_at = kLongAgo;       // When it last could not run a guest, unless one has run since.
-  std::optional<Time> disk_probed_since;  // A write that tests the disk has been unfinished since then.
+  Time next_move_to_pages = kLongAgo;      // Of an inbox that an older release kept in the journal.
+  std::map<std::string, Time> next_retry;  // Of any VM's call, at each outlet.
+  Time runner_failed_at = kLongAgo;        // When it last could not run a guest, unless one has run since.
+  std::optional<Time> disk_probed_since;   // A write that tests the disk has been unfinished since then.
   std::map<std::string, Time> outlet_heard_at;  // When each last answered any of this host's streams.
   LoneCommits lone_commits;                     // For this host's record in the lease store.
   std::function<void()> on_lone_commit = [] {};

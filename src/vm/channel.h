@@ -122,7 +122,7 @@ struct Control {
 
   // Last, so that places which are not used take no page.
   struct Numbers {
-    std::atomic<uint64_t> next, oldest_open;
+    std::atomic<uint64_t> next, oldest_open, first_own;
   };
   std::array<Numbers, limits::kOutlets> swap_numbers;
 };

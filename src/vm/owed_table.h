@@ -54,6 +54,8 @@ struct ConsumedTable {
 
 // An OwedSwap or an InheritedSwap, whole. The last two fields are only for the latter.
 struct OwedRecord {
+  static constexpr uint32_t kUnsafeToRepeat = 1;  // In the `outlet` of the latter, which has a name for that.
+
   OwedNumbers swap;
   std::array<char, 256> key{};
   std::array<char, kOwedValueBytes> value{};

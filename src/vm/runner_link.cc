@@ -145,6 +145,7 @@ void RunnerLink::show_inherited(std::span<const InheritedSwap> swaps) {
     const InheritedSwap& swap = swaps[place];
     OwedRecord record{.swap = {.serial = swap.serial,
                                .number = swap.number,
+                               .outlet = swap.is_unsafe_to_repeat ? OwedRecord::kUnsafeToRepeat : 0,
                                .verdict = static_cast<uint32_t>(swap.verdict),
                                .value_size = swap.value_size},
                       .count = swap.count};
@@ -206,6 +207,7 @@ void RunnerLink::number_swaps(const std::vector<SwapNumbers>& outlets) {
   for (size_t place = 0; place < outlets.size(); ++place) {
     control_.swap_numbers.at(place).next = outlets[place].next;
     control_.swap_numbers.at(place).oldest_open = outlets[place].oldest_open;
+    control_.swap_numbers.at(place).first_own = outlets[place].first_own;
   }
 }
 

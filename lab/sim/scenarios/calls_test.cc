@@ -89,6 +89,31 @@ TEST_P(ResendAnswered, IsTriedAgainNoSoonerThanItWasTold) {
   EXPECT_EQ(applied(), 1);
 }
 
+TEST_F(Calling, AWaitOfADayIsCutShort) {
+  receiver.turns_away = 503;
+  receiver.retry_after = 24h;
+  const uint32_t order = call({.keyed = true});
+  wait(1s);
+  receiver.turns_away = 0;
+  EXPECT_EQ(told(order, 11min), kPaid);
+}
+
+TEST_F(Calling, TheCallsThatAnOutageHasHeldUpDoNotAllLeaveAtOnce) {
+  constexpr uint32_t kCalls = 600;
+  receiver.turns_away = 503;
+  for (uint32_t payment = 1; payment <= kCalls; ++payment) call({.payment = payment, .keyed = true});
+  wait(20s);
+  receiver.turns_away = 0;
+  ASSERT_EQ(told(call({.keyed = true})), kPaid);
+  wait(1s);
+  std::set<Duration> times;
+  for (uint32_t payment = 1; payment <= kCalls; ++payment) {
+    ASSERT_EQ(applied(payment), 1);
+    times.insert(receiver.payment(payment).arrivals.back().at);
+  }
+  EXPECT_GT(*times.rbegin() - *times.begin(), 80ms);
+}
+
 TEST_F(Calling, AFailoverDoesNotCutShortAWaitThatTheServiceAskedFor) {
   receiver.turns_away = 503;
   receiver.retry_after = 20s;

@@ -245,6 +245,21 @@ TEST_F(CallingVm, ACrashOfTheCalleesProgramLeavesItsCallInDoubtAndNoRetryRuns) {
   EXPECT_TRUE(resolve(Resolution::sent));
 }
 
+TEST_F(CallingVm, ACallThatIsResolvedAsNotSentDoesNotRunWhenItArrives) {
+  ASSERT_EQ(told(pay({.payment = 1})), kPaid);
+  const auto late = hold(from(A) & to(D) & a<Submit>());
+  const uint32_t order = pay({}, {&A});
+  wait(100ms);
+  const CallId id = listed().at(0).id;
+  ASSERT_TRUE(ask<GivenUp>([&](auto done) { A.node().give_up_call("vm", id, std::move(done)); }));
+  ASSERT_EQ(told(order), kInDoubt);
+  ASSERT_TRUE(move_to(B));
+  EXPECT_TRUE(resolve(Resolution::not_sent_without_proof));
+  lift(late);
+  wait(10s);
+  EXPECT_FALSE(arrived());
+}
+
 TEST_F(CallingVm, OnlyACallThatCannotHaveArrivedPassesToTheNextVmOfTheName) {
   const uint32_t order = pay_slowly({});
   for (Host* host : {&A, &B}) host->crash();

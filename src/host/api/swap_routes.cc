@@ -28,6 +28,7 @@ Json debt_json(const Debt& debt, const char* program) {
               {"value", debt.value},
               {"value_base64", bank::to_base64(debt.value)},
               {"value_size", debt.value_size}});
+  if (debt.is_unsafe_to_repeat) out["fetch"] = false;
   return out;
 }
 

@@ -20,14 +20,17 @@ KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key
             (401, print), (402, original), (403, original_id), (404, clock_series), (405, consumed),
             (406, has_had_status), (407, paged_bytes), (408, settled), (409, key_expiry),
             (411, lacks_senders), (412, pause), (430, is_outcome), (640, is_single_use),
-            (641, callee_generation), (642, client_id),
-            (643, not_before));  // 410 said that its key was in pages.
+            (641, callee_generation), (642, client_id), (643, not_before), (800, read_as),
+            (801, is_superseded), (802, was_read));  // 410 said that its key was in pages.
 
 namespace {
 
 // Beyond what a program may have open, this leaves room for earlier programs' calls and for those in doubt.
 constexpr size_t kUnansweredCalls = 4 * limits::kOpenSwaps;
 constexpr size_t kUnansweredBytes = 2 * limits::kOpenCallBytes;
+// A kernel remembers the latest outcomes that were read, but tells of a child's only when it forgets that one
+// at the latest. So as many again can settle after one that it still remembers.
+constexpr size_t kListableCalls = 2 * kMostOwedListed;
 
 auto calls_in(const DeviceState& state) {
   return std::ranges::subrange(state.extensions.lower_bound({extension::kCall, ""}),
@@ -116,6 +119,16 @@ const Call* CallBook::with_debt(uint64_t debt) const {
   return found == index_.by_debt.end() ? nullptr : find(found->second);
 }
 
+const Call* CallBook::read_as(uint64_t debt) const {
+  const auto found = index_.by_read_as.find(debt);
+  return found == index_.by_read_as.end() ? nullptr : find(found->second);
+}
+
+std::vector<CallId> CallBook::listable() const {
+  const auto ids = std::views::values(index_.listable);
+  return {ids.begin(), ids.end()};
+}
+
 const Call* CallBook::unheard_of(uint64_t digest) const {
   const auto found = index_.unheard.lower_bound({digest, {}});
   return found == index_.unheard.end() || found->first != digest ? nullptr : find(found->second);
@@ -176,8 +189,7 @@ void CallBook::count(const Entry& entry, bool present) {
     add(index_.in_doubt, 1);
     add(index_.doubts_by_outlet[call.outlet], 1);
   }
-  const bool is_resolved = call.status == 0 && call.effect != Effect::may_have_run;  // Or never sent.
-  if (call.stage == CallStage::in_doubt || (call.unattended && !is_resolved))
+  if (call.stage == CallStage::in_doubt || (call.unattended && !call.is_resolved()))
     set_member(index_.unheard, {call.digest, id}, present);
   if (call.stage != CallStage::answered) {
     Usage& usage = index_.unanswered[call.outlet];
@@ -194,7 +206,9 @@ void CallBook::count(const Entry& entry, bool present) {
     return set_member(index_.owed, id, present);
   }
   index_.last_settled = std::max(index_.last_settled, call.settled);
-  set_member(call.resolved != 0 ? index_.resolved : index_.remembered, {call.settled, id}, present);
+  if (call.read_as != 0) set_entry(index_.by_read_as, call.read_as, id, present);
+  auto& unlistable = call.resolved != 0 ? index_.resolved : index_.remembered;
+  set_member(call.read_as != 0 ? index_.listable : unlistable, {call.settled, id}, present);
   if (size > 0) set_member(index_.remembered_with_response, {call.settled, id}, present);
 }
 
@@ -243,24 +257,28 @@ const Call* CallBook::oldest_attended() const {
 }
 
 void CallBook::trim(const Overflow& overflow) {
-  for (const auto& [settled, most] :
-       {std::pair{&index_.resolved, size_t{0}}, {&index_.remembered, limits::kRememberedCalls}}) {
-    while (settled->size() > most) {
-      const Call& oldest = *find(settled->begin()->second);
-      if (oldest.effect != Effect::none && !overflow.keep_key(oldest)) break;
-      erase(oldest.id);
-    }
-  }
+  const auto drop_oldest = [&](const auto& settled) {
+    const Call& oldest = *find(settled.begin()->second);
+    if (oldest.key_is_programs && oldest.effect != Effect::none && !overflow.keep_key(oldest)) return false;
+    erase(oldest.id);
+    return true;
+  };
+  const auto& remembered = index_.remembered;
+  const auto& listable = index_.listable;
+  const auto has_too_many = [&] {
+    if (remembered.empty() || remembered.size() + listable.size() <= limits::kRememberedCalls) return false;
+    return remembered.size() > limits::kRememberedCalls || *remembered.begin() < *listable.begin();
+  };
+  while (!index_.resolved.empty() && drop_oldest(index_.resolved)) continue;
+  while (listable.size() > kListableCalls && drop_oldest(listable)) continue;
+  while (has_too_many() && drop_oldest(remembered)) continue;
   const auto is_full = [this] { return index_.response_bytes > limits::kRememberedCallBytes; };
   while (is_full() && !index_.remembered_with_response.empty())
     put(*find(index_.remembered_with_response.begin()->second), std::nullopt, "");
   while (is_full() && !index_.owed_with_response.empty()) {
     Call call = *find(*index_.owed_with_response.begin());
-    if (overflow.keep_response(call.id, response(call.id))) {
+    if (overflow.keep_response(call.id, response(call.id)))
       call.paged_bytes = static_cast<uint32_t>(response(call.id).size());
-    } else if (call.effect == Effect::none) {
-      call.key_is_programs = false;  // So that a retry is sent.
-    }
     put(std::move(call), std::nullopt, "");
   }
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/calls/call_print.h"
+#include "protocol/ports/owed.h"
 #include "protocol/state/journal.h"
 #include "protocol/wire/calls.h"
 
@@ -81,6 +82,11 @@ struct Call {
   // Once it is settled.
   uint64_t settled = 0;   // Rises with each such call.
   Duration key_expiry{};  // By the clock of CallPages.
+  // The id that it had as a debt, while an unclean end of the present program, which has read its outcome,
+  // could list it under that. It is then owed again.
+  uint64_t read_as = 0;
+  bool was_read = false;       // It is owed only for that reason, and no program has asked for it since.
+  bool is_superseded = false;  // It had no effect, and a later call has taken its key.
 
   bool is_to_vm() const { return !callee.empty(); }
   // Whether each attempt must be known to later holders. Another VM tells a repeat by its number.
@@ -89,9 +95,14 @@ struct Call {
   bool was_sent_on() const;                   // Some attempt got a 3xx of the kind that can follow the work.
   bool note_status(uint32_t seen);            // False if the one that it has says more about whether it ran.
   std::vector<HostId> sending_hosts() const;  // Each once.
+  bool is_resolved() const { return status == 0 && effect != Effect::may_have_run; }  // Or never sent.
   // A refusal frees its key, but one that is part of a redirect must be known to the key's next call.
   bool is_in_redirect() const { return print.follow_up != 0 || print.origin != 0; }
 };
+
+inline SwapVerdict verdict_of(uint32_t status) {
+  return status / 100 == 2 ? SwapVerdict::made : SwapVerdict::answered;
+}
 
 class CallBook {
  public:
@@ -104,6 +115,8 @@ class CallBook {
   const Call* last_asked_by(uint64_t ticket) const;
   const Call* with_key(const std::string& outlet, const std::string& key) const;
   const Call* with_debt(uint64_t debt) const;
+  const Call* read_as(uint64_t debt) const;
+  std::vector<CallId> listable() const;  // Those that have a `read_as`, the oldest first.
   bool has_refusal_for(uint64_t debt) const { return index_.refusals.contains(debt); }
   // One that may have been made, and whose outcome nobody has had or is waiting for.
   const Call* unheard_of(uint64_t digest) const;
@@ -151,11 +164,12 @@ class CallBook {
   struct Index {
     std::map<CallId, Call> calls;
     boost::unordered_flat_map<CallId, Entry, HashOfId> entries;
-    boost::unordered_flat_map<uint64_t, CallId> by_ticket, by_last_ticket, by_debt;
+    boost::unordered_flat_map<uint64_t, CallId> by_ticket, by_last_ticket, by_debt, by_read_as;
     boost::unordered_flat_map<std::pair<std::string, std::string>, CallId> by_key;
-    std::multiset<uint64_t> refusals;                                                      // Their debts.
-    std::set<std::pair<uint64_t, CallId>> unheard;                                         // By digest.
-    std::set<std::pair<uint64_t, CallId>> resolved, remembered, remembered_with_response;  // As they settled.
+    std::multiset<uint64_t> refusals;                                      // Their debts.
+    std::set<std::pair<uint64_t, CallId>> unheard;                         // By digest.
+    std::set<std::pair<uint64_t, CallId>> resolved, remembered, listable;  // As they settled,
+    std::set<std::pair<uint64_t, CallId>> remembered_with_response;        // and any of the three.
     std::set<CallId> owed, owed_with_response, attended;
     std::map<std::string, Usage> unanswered;  // By outlet.
     std::map<std::string, size_t> doubts_by_outlet;

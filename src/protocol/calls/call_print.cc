@@ -35,8 +35,14 @@ constexpr auto kVaryingParameters = std::to_array<std::string_view>(
 constexpr uint32_t kLeftOutMask = (1U << CallPrint::kLeftOutBits) - 1;
 constexpr size_t kMostFieldsTried = 10;  // Each doubles the chance that sums agree by accident.
 
+// The ways in which stored prints were made.
+enum class Style : uint8_t { marked, unmarked, lenient };
+constexpr uint64_t kMark = 0x6d61'726b'6564'0001;  // It counts as a field.
+
 // Without the parts that are new with each try.
-std::string lasting_value(const CallField& field) {
+std::string lasting_value(const CallField& field, Style style) {
+  const auto is_a_balancers =
+      style == Style::lenient ? credential_names::seems_a_balancers : credential_names::is_surely_a_balancers;
   const bool is_cookie = field.is("Cookie");
   if (!is_cookie && !field.is("Authorization")) return field.value;
   std::vector<std::string> parts;
@@ -44,8 +50,7 @@ std::string lasting_value(const CallField& field) {
   std::string lasting;
   for (const std::string& part : parts) {
     const std::string name = boost::to_lower_copy(part.substr(0, part.find('=')));
-    const bool varies = is_cookie ? credential_names::seems_a_balancers(name)
-                                  : std::ranges::count(kVaryingParameters, name) > 0;
+    const bool varies = is_cookie ? is_a_balancers(name) : std::ranges::count(kVaryingParameters, name) > 0;
     // After the key's id, a credential of AWS's form has the date.
     if (!varies && !part.empty())
       lasting += (name == "credential" ? part.substr(0, part.find('/')) : part) + ' ';
@@ -53,12 +58,12 @@ std::string lasting_value(const CallField& field) {
   return lasting;
 }
 
-bool always_varies(const CallField& field) {
+bool always_varies(const CallField& field, Style style) {
   const std::string words = '-' + boost::to_lower_copy(field.name) + '-';
   const auto is_it = [&](std::string_view name) { return field.is(name); };
   const auto is_in_it = [&](std::string_view word) { return words.find(word) != std::string::npos; };
   return std::ranges::any_of(kVaryingNames, is_it) || std::ranges::any_of(kVaryingWords, is_in_it) ||
-         (field.is("Cookie") && lasting_value(field).empty());
+         (field.is("Cookie") && lasting_value(field, style).empty());
 }
 
 uint32_t hash_of_name(const std::string& name) {
@@ -66,9 +71,9 @@ uint32_t hash_of_name(const std::string& name) {
 }
 
 // The high half is its name's, so that later terms can be applied to it. Sums are of the low half.
-uint64_t hash_of(const CallField& field) {
+uint64_t hash_of(const CallField& field, Style style) {
   const uint64_t name = hash_of_name(field.name);
-  return name << 32 | static_cast<uint32_t>(hash64(lasting_value(field), name));
+  return name << 32 | static_cast<uint32_t>(hash64(lasting_value(field, style), name));
 }
 
 bool is_left_out(uint64_t field, const CallTerms& terms) {
@@ -106,30 +111,44 @@ bool could_have_sums_of(const CallPrint& first, std::vector<uint64_t> fields, co
   return std::ranges::count(sums, rest) > 0;
 }
 
-}  // namespace
-
-CallPrint print_of(const CallRequest& request, const CallTerms& terms) {
+CallPrint print_in(Style style, const CallRequest& request, const CallTerms& terms) {
   CallPrint print{.target = static_cast<uint32_t>(hash64(request.target, hash64(request.method))) | 1};
   for (const CallField& field : request.fields) {
-    if (!always_varies(field)) print.fields.push_back(hash_of(field));
+    if (!always_varies(field, style)) print.fields.push_back(hash_of(field, style));
   }
+  if (style == Style::marked) print.fields.push_back(kMark);
   return summed(std::move(print), terms);
+}
+
+bool has_only_sums(const CallPrint& print) {
+  return print.fields.empty() && (print.all_fields != 0 || print.left_out != 0);
+}
+
+bool has_fields_of(const CallPrint& first, const CallPrint& second, const CallTerms& terms) {
+  if (!has_only_sums(first)) return second.all_fields == summed(first, terms).all_fields;
+  return second.all_fields == first.all_fields || could_have_sums_of(first, second.fields, terms);
+}
+
+}  // namespace
+
+CallPrint print_of(const CallRequest& request, const CallTerms& terms, bool is_marked) {
+  return print_in(is_marked ? Style::marked : Style::unmarked, request, terms);
 }
 
 std::string difference(const CallPrint& first, bool has_same_digest, const CallRequest& request,
                        const CallTerms& terms) {
   if (first.target == 0 && !has_same_digest) return "another method, path or body";
   if (first.target == 0 && first.origin == 0) return "";
-  const CallPrint second = print_of(request, terms);
-  if (!has_same_digest) return second.target != first.target ? "another method or path" : "another body";
-  if (first.fields.empty() && (first.all_fields != 0 || first.left_out != 0))
-    return second.all_fields == first.all_fields || could_have_sums_of(first, second.fields, terms)
-               ? ""
-               : "other headers";
-  if (second.all_fields == summed(first, terms).all_fields) return "";
+  if (!has_same_digest)
+    return print_of(request, terms).target != first.target ? "another method or path" : "another body";
+  for (const Style style : {Style::marked, Style::unmarked, Style::lenient}) {
+    if (has_fields_of(first, print_in(style, request, terms), terms)) return "";
+  }
+  if (has_only_sums(first)) return "other headers";
   const auto field = std::ranges::find_if(request.fields, [&](const CallField& each) {
-    return !always_varies(each) && !is_left_out(hash_of(each), terms) &&
-           std::ranges::count(first.fields, hash_of(each)) == 0;
+    const uint64_t hash = hash_of(each, Style::marked);
+    return !always_varies(each, Style::marked) && !is_left_out(hash, terms) &&
+           std::ranges::count(first.fields, hash) == 0;
   });
   return field != request.fields.end() ? "another " + field->name : "other headers";
 }
@@ -137,6 +156,11 @@ std::string difference(const CallPrint& first, bool has_same_digest, const CallR
 bool has_same_account(const CallPrint& first, const CallRequest& retry, CallTerms terms) {
   terms.varying_headers.clear();
   return difference(first, true, retry, terms).empty();
+}
+
+bool has_same_credentials(const CallPrint& first, const CallRequest& retry, CallTerms terms) {
+  terms.renewed_headers.clear();
+  return has_same_account(first, retry, std::move(terms));
 }
 
 bool renews(const CallRequest& stored, const CallRequest& retry, const CallTerms& terms) {
@@ -149,9 +173,11 @@ bool renews(const CallRequest& stored, const CallRequest& retry, const CallTerms
 bool has_own_credentials(const CallRequest& request, const CallTerms& terms) {
   if (is_among(terms.own_headers, {"Authorization"})) return false;
   return std::ranges::any_of(request.fields, [&](const CallField& field) {
+    const std::string name = credential_names::plain(field.name);
+    const bool names_a_key =
+        name.find("apikey") != std::string::npos || name.find("api-key") != std::string::npos;
     return !is_among(terms.own_headers, field) &&
-           (is_among(terms.varying_headers, field) ||
-            credential_names::is_proof(credential_names::plain(field.name)));
+           (is_among(terms.varying_headers, field) || credential_names::is_proof(name) || names_a_key);
   });
 }
 

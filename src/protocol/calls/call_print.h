@@ -18,8 +18,10 @@ struct CallPrint {
   uint64_t follow_up = 0;  // If it was redirected itself, the digest of the request that would follow.
 };
 
-// It leaves out the fields that a library sets anew for each try.
-CallPrint print_of(const CallRequest& request, const CallTerms& terms);
+// It leaves out the fields that a library sets anew for each try. Prints of 0.7.0 and before also left out
+// cookies that only looked like a balancer's, some of which are logins. A mark says that this one does not,
+// but a host of those releases would take each retry of a marked call for another request.
+CallPrint print_of(const CallRequest& request, const CallTerms& terms, bool is_marked = true);
 
 inline uint32_t origin_of(uint64_t digest) { return static_cast<uint32_t>(digest) & ~1U; }
 
@@ -31,6 +33,8 @@ std::string difference(const CallPrint& first, bool has_same_digest, const CallR
 // Whether a retry surely speaks for the first one's account. A service that has a set of keys for each
 // account would take any other for a new payment.
 bool has_same_account(const CallPrint& first, const CallRequest& retry, CallTerms terms);
+// Whether it is equal even in the headers that the outlet lets vary.
+bool has_same_credentials(const CallPrint& first, const CallRequest& retry, CallTerms terms);
 // Whether a retry has other values than `stored` in the outlet's `renewed_headers`.
 bool renews(const CallRequest& stored, const CallRequest& retry, const CallTerms& terms);
 // Whether a 401 can be about credentials that the request itself carries. This goes by the headers' names, so

@@ -30,6 +30,25 @@ TEST(CallPrint, ABalancersCookieCountsOnlyIfItNamesAUser) {
   };
   EXPECT_FALSE(differs("AWSELBCORS"));
   EXPECT_TRUE(differs("AWSELBAuthSessionCookie-0"));
+  EXPECT_TRUE(differs("NSC_AAAC"));
+}
+
+TEST(CallPrint, OnlyAPrintWithoutTheMarkMayHaveLeftOutALogin) {
+  const CallRequest anonymous{"POST", "/pay", {{"A", "1"}}};
+  const CallRequest retry{"POST", "/pay", {{"A", "1"}, {"Cookie", "NSC_AAAC=bob"}}};
+  for (const bool is_in_table : {false, true}) {
+    for (const bool is_marked : {false, true}) {
+      CallPrint first = print_of(anonymous, {}, is_marked);  // Unmarked, it is also 0.7.0's of `retry`.
+      if (is_in_table) first.fields.clear();
+      EXPECT_EQ(difference(first, true, anonymous, {}), "");
+      EXPECT_EQ(difference(first, true, retry, {}).empty(), !is_marked);
+    }
+  }
+}
+
+TEST(CallPrint, AKeysIdIsACredential) {
+  EXPECT_TRUE(has_own_credentials({"POST", "/pay", {{"X-ApiKeyId", "7"}}}, {}));
+  EXPECT_FALSE(has_own_credentials({"POST", "/pay", {{"Idempotency-Key", "7"}}}, {}));
 }
 
 }  // namespace

@@ -49,6 +49,12 @@ bool is_target(std::string_view target) {
          std::ranges::all_of(target, [](char c) { return c >= '!' && c <= '~' && c != '#'; });
 }
 
+Bytes own_response(std::string_view status, std::string_view error, std::string_view body) {
+  return Bytes(
+      fmt::format("HTTP/1.1 {}\r\nKeel-Error: {}\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\r\n{}",
+                  status, error, body.size(), body));
+}
+
 }  // namespace
 
 std::string_view take_until(std::string_view& text, char separator) {
@@ -118,17 +124,18 @@ Result<CallRequest> parse_call(std::string_view text) {
 }
 
 Result<std::string> key_in(const CallRequest& request, const std::string& key_header) {
-  for (const std::string_view name : {key_header.c_str(), kUsualKeyHeader}) {
-    std::string key;
-    for (const CallField& field : request.fields) {
-      if (!field.is(name) || field.value.empty()) continue;
-      if (field.value.size() > limits::kCallKey || (!key.empty() && key != field.value))
-        return fail(Errc::invalid, "a call has one {}, of at most {} bytes", name, limits::kCallKey);
-      key = field.value;
+  const CallField* key = nullptr;
+  for (const CallField& field : request.fields) {
+    if ((!field.is(key_header) && !field.is(kUsualKeyHeader)) || field.value.empty()) continue;
+    if (field.value.size() > limits::kCallKey)
+      return fail(Errc::invalid, "a call's {} has at most {} bytes", field.name, limits::kCallKey);
+    if (key != nullptr && key->value != field.value) {
+      return fail(Errc::invalid, "a call has one key, and this has one in {} and another in {}", key->name,
+                  field.name);
     }
-    if (!key.empty()) return key;
+    key = &field;
   }
-  return "";
+  return key != nullptr ? key->value : "";
 }
 
 void set_field(CallRequest& request, const std::string& name, std::string value) {
@@ -188,9 +195,13 @@ Bytes error_response(CallError error, std::string_view why) {
        {"504 Gateway Timeout", "in-doubt"},
        {"502 Bad Gateway", "too-large"}}};
   const auto [status, name] = kErrors.at(static_cast<size_t>(error));
-  return Bytes(fmt::format(
-      "HTTP/1.1 {}\r\nKeel-Error: {}\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\r\n{}\n", status,
-      name, why.size() + 1, why));
+  return own_response(status, name, std::string(why) + '\n');
+}
+
+Bytes gone_response(uint32_t status, std::string_view why) {
+  constexpr uint32_t kNotModified = 304;  // It has no body.
+  return own_response(fmt::format("{} Response Gone", status), "response-gone",
+                      status == kNotModified ? "" : std::string(why) + '\n');
 }
 
 }  // namespace keel

@@ -20,7 +20,8 @@ bool is_keels_field(std::string_view name);
 
 // Of GuestCall::request. It drops the hop's fields, and refuses a target that could leave the outlet's path.
 Result<CallRequest> parse_call(std::string_view text);
-// The program's own key, or an empty text. `key_header` is the outlet's, if it has one.
+// The program's own key, or an empty text. `key_header` is the outlet's, if it has one. Two keys are refused,
+// since nothing says which of them the program's retry will have too.
 Result<std::string> key_in(const CallRequest& request, const std::string& key_header);
 void set_field(CallRequest& request, const std::string& name, std::string value);  // In place of any others.
 // One spelling for all the targets that some server takes for the same path.
@@ -56,5 +57,6 @@ enum class CallError : uint8_t {
   too_large,
 };
 Bytes error_response(CallError error, std::string_view why);
+Bytes gone_response(uint32_t status, std::string_view why);  // With the service's own status.
 
 }  // namespace keel

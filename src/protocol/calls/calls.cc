@@ -6,10 +6,6 @@
 namespace keel {
 namespace {
 
-SwapVerdict verdict_of(uint32_t status) {
-  return status / 100 == 2 ? SwapVerdict::made : SwapVerdict::answered;
-}
-
 // A UUID of version 4 (RFC 9562), since some services take no other key.
 std::string random_key(Clock& clock) {
   const uint64_t high = clock.random();
@@ -220,7 +216,7 @@ void Calls::take_payment(Call call, const CallRequest& request, GuestCall news) 
   call.client_id = terms.client_id;
   bool key_is_free = true;
   if (call.key_is_programs) {
-    call.print = print_of(request, terms);
+    call.print = print_of(request, terms, context_.level() >= kTenthLevel);
     if (const Call* first = book_.with_key(call.outlet, call.key))
       return reuse_key(*first, std::move(call), request, std::move(news));
     const bool knows = cache_.attempt([&] { key_is_free = !pages_->with_key(call.outlet, call.key); });
@@ -236,10 +232,6 @@ void Calls::take_payment(Call call, const CallRequest& request, GuestCall news) 
     return refuse(news, CallError::not_sent, why);
   note_request(call, news.serial);
   add(std::move(call), std::move(news.request), key_is_free);
-}
-
-void Calls::note_request(Call& call, uint64_t serial) {
-  call.debt != 0 ? debts_.note_repeat(call.debt, serial) : void(call.debt = debts_.note_call(serial));
 }
 
 std::string Calls::why_no_room(const Call& call) const {
@@ -276,17 +268,16 @@ void Calls::refuse(const GuestCall& request, CallError error, std::string_view w
 
 // Once the kernel has taken this answer, it has the request owed no more.
 void Calls::refuse(const Caller& caller, uint64_t debt, CallError error, std::string_view why) {
-  answer_itself({.callers = {{.ticket = caller.ticket, .exempt = caller.exempt}}, .debt = debt}, error, why);
+  answer_itself({.callers = {{.ticket = caller.ticket, .exempt = caller.exempt}}, .debt = debt},
+                error_response(error, why));
 }
 
-void Calls::tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why) {
-  answer_itself({.callers = {{caller.ticket, caller.replaces}}, .debt = debt, .is_outcome = true}, error,
-                why);
+void Calls::tell_outcome(const Caller& caller, uint64_t debt, const Bytes& response) {
+  answer_itself({.callers = {{caller.ticket, caller.replaces}}, .debt = debt, .is_outcome = true}, response);
 }
 
 // The answer is in the book like any other, since a later holder may have to give it.
-void Calls::answer_itself(Call answer, CallError error, std::string_view why) {
-  const Bytes response = error_response(error, why);
+void Calls::answer_itself(Call answer, const Bytes& response) {
   answer.id = next_id();
   answer.stage = CallStage::answered;
   answer.has_effect = false;
@@ -294,7 +285,7 @@ void Calls::answer_itself(Call answer, CallError error, std::string_view why) {
   book_.put(std::move(answer), std::nullopt, std::string(response.view()));
 }
 
-void Calls::turn_callers_away(Call call, CallError error, std::string_view why) {
+void Calls::turn_callers_away(Call call, const Bytes& response) {
   const std::vector<Caller> callers = std::exchange(call.callers, {});
   const uint64_t debt = call.debt;
   const bool is_outcome =
@@ -306,24 +297,27 @@ void Calls::turn_callers_away(Call call, CallError error, std::string_view why) 
   const CallId id = call.id;
   book_.put(std::move(call));
   close(id);
-  for (const Caller& caller : callers)
-    is_outcome ? tell_outcome(caller, debt, error, why) : refuse(caller, debt, error, why);
+  for (const Caller& caller : callers) {
+    is_outcome
+        ? tell_outcome(caller, debt, response)
+        : answer_itself({.callers = {{.ticket = caller.ticket, .exempt = caller.exempt}}, .debt = debt},
+                        response);
+  }
 }
 
 void Calls::end_without_effect(Call call, CallError error, std::string_view why) {
   call.effect = Effect::none;
-  end_unsent(std::move(call), error, why);
+  end_unsent(std::move(call), error_response(error, why));
 }
 
 // Its effect is known, though the service has given it no response.
-void Calls::end_unsent(Call call, CallError error, std::string_view why) {
+void Calls::end_unsent(Call call, const Bytes& response) {
   KEEL_ASSERT_VM(call.effect != Effect::may_have_run);
   const CallId id = call.id;
   call.stage = CallStage::answered;
   call.senders.clear();
   call.unattended = false;
-  if (call.effect == Effect::none) call.key_is_programs = false;
-  turn_callers_away(std::move(call), error, why);
+  turn_callers_away(std::move(call), response);
   file_answered(*book_.find(id));
 }
 
@@ -401,11 +395,11 @@ void Calls::program_ended() {
   awaiting_pages_.clear();
   offers_.clear();
   std::vector<Call> refusals;
-  std::vector<CallId> its_own;
+  std::vector<CallId> its_own;  // Whatever it has read of these, the next program has not.
   for (const auto& [id, call] : book_.all()) {
     if (!call.has_effect && call.debt != 0) {
       refusals.push_back(call);
-    } else if (call.ticket != 0 || !call.callers.empty()) {
+    } else if (call.ticket != 0 || !call.callers.empty() || (call.consumed && debts_.names(call.debt))) {
       its_own.push_back(id);
     }
   }
@@ -415,6 +409,7 @@ void Calls::program_ended() {
     Call call = *book_.find(id);
     call.callers.clear();
     call.ticket = 0;
+    call.consumed = false;
     call.unattended = true;
     call.has_had_status = false;
     if (!call.has_effect) {
@@ -442,20 +437,6 @@ void Calls::owe_refusal(Call refusal) {
   refusal.effect = Effect::none;
   refusal.callers.clear();
   book_.put(std::move(refusal), std::nullopt, "");
-}
-
-std::optional<CallOutcome> Calls::outcome_of(uint64_t debt) const {
-  const Call* call = book_.with_debt(debt);
-  if (call == nullptr) return std::nullopt;
-  CallOutcome outcome{call->id, SwapVerdict::open, call->status};
-  if (call->stage == CallStage::in_doubt) {
-    outcome.verdict = SwapVerdict::in_doubt;
-  } else if (call->status != 0 && (call->stage == CallStage::answered || call->is_known_to_have_run())) {
-    outcome.verdict = verdict_of(call->status);
-  } else if (call->stage == CallStage::answered) {
-    outcome.verdict = call->effect == Effect::none ? SwapVerdict::refused : SwapVerdict::made;
-  }
-  return outcome;
 }
 
 }  // namespace keel

@@ -9,6 +9,10 @@
 // - A call that has an effect stays in the book, with any unread response, while it is open, in doubt or
 //   owed.
 // - A call that may have run is owed until the program has read some answer about it, if only one of Keel's.
+// - A call with a key stays in the book for as long as an unclean end could list it, even a refused one.
+// While
+//   it is listed its key does not expire, and nothing is sent under it before the program has read its
+//   outcome.
 // - An id on the owed list stands for one sending. What is sent after a refusal has another.
 // - A program's key belongs to one call at a time. Unless that call is known to have had no effect, the key
 //   then stays in the book or in pages for its lifetime, and no other request is sent under it.
@@ -67,6 +71,8 @@ class Calls final : public Device {
   bool take(Epoch& epoch, Secrets& secrets) override;
   void program_ended() override;
   void check() const override;
+
+  // calls_settling.cc
   std::optional<CallOutcome> outcome_of(uint64_t debt) const;
 
   // calls_keys.cc
@@ -95,6 +101,7 @@ class Calls final : public Device {
   std::string callee_at(size_t outlet) const;  // Empty if that leads to no VM.
   bool may_fill_an_outlet() const;             // That leads to a VM.
   bool has_room_at(const std::string& callee) const;
+  Submission closing_question(const Call& call) const { return keel::closing_question(record_, call); }
   Time last_end_at(const std::string& callee) const;
   // Those whose replies a callee may drop, once all that is recorded by now has been committed.
   std::vector<uint64_t> ended_among(std::vector<uint64_t> numbers) const;
@@ -134,10 +141,13 @@ class Calls final : public Device {
     Time since;
     Duration earlier{};  // For which it had been open before this holder.
     bool report_came = false;
-    bool lacks_room = false;     // It is here only until the pages have shown whether its key is known.
-    bool maybe_sent = false;     // By this holder.
-    Duration wait{};             // Before the latest try.
-    Time not_before = kLongAgo;  // As the service has asked.
+    bool lacks_room = false;  // It is here only until the pages have shown whether its key is known.
+    bool maybe_sent = false;  // By this holder.
+    bool has_slot = false;    // It is due at its place among the host's retries.
+    bool needs_http1 = false;
+    bool was_unreadable = false;        // An earlier attempt's response.
+    Duration wait{};                    // Before the latest try.
+    Time not_before = kLongAgo;         // As the service has asked.
     uint32_t uncommitted_renewals = 0;  // Of its request, which may not leave meanwhile.
     Time failed_at = kLongAgo;          // Its latest attempt.
     std::shared_ptr<Flight> flight;
@@ -188,16 +198,15 @@ class Calls final : public Device {
   bool made(GuestCall news);
   CallKind classify(const Call& call, const CallRequest& request, bool has_key) const;
   void take_payment(Call call, const CallRequest& request, GuestCall news);
-  void note_request(Call& call, uint64_t serial);
   std::string why_no_room(const Call& call) const;
   void add(Call call, std::string request, bool key_is_free);
   void refuse(const GuestCall& request, CallError error, std::string_view why);
   void refuse(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
-  void tell_outcome(const Caller& caller, uint64_t debt, CallError error, std::string_view why);
-  void answer_itself(Call answer, CallError error, std::string_view why);
-  void turn_callers_away(Call call, CallError error, std::string_view why);
+  void tell_outcome(const Caller& caller, uint64_t debt, const Bytes& response);
+  void answer_itself(Call answer, const Bytes& response);
+  void turn_callers_away(Call call, const Bytes& response);
   void end_without_effect(Call call, CallError error, std::string_view why);
-  void end_unsent(Call call, CallError error, std::string_view why);
+  void end_unsent(Call call, const Bytes& response);
   void deliver(const Call& call, const Caller& caller, uint32_t status, const Bytes& response);
   void store_answer(Call call);
   void drop_read(const Call& call);
@@ -206,8 +215,7 @@ class Calls final : public Device {
   CallId next_id() { return {record_.generation, ++last_number_}; }
 
   // calls_keys.cc
-  static std::string already_made(const Call& first);
-  CallError already_made_at(const std::string& outlet) const;
+  Bytes in_place_of_response(const Call& call) const;
   std::string difference_from(const Call& first, const Call& call, const CallRequest& request) const;
   void reuse_key(Call first, Call call, const CallRequest& request, GuestCall news);
   // Makes it a resend of the first, if that is safe.
@@ -216,7 +224,12 @@ class Calls final : public Device {
   void join(Call first, const GuestCall& repeat);
   void deliver_stored(const Call& call, const Caller& caller);
   bool check_key(CallId id);
+  void give_up_key(Call first, Call& heir);
+
+  // calls_settling.cc
   bool is_owed(const Call& call) const;
+  bool awaits_fetch(const Call& call) const;
+  void note_request(Call& call, uint64_t serial);
   void file_answered(Call call, std::optional<std::string> response = std::nullopt);
   void trim();
   void follow_debts();
@@ -228,7 +241,8 @@ class Calls final : public Device {
   bool may_claim(const Call& call) const;
   bool has_connection(const Call& call) const;
   uint32_t series_of(const Call& call) const;
-  Time resend_deadline(const Call& call) const;
+  Time key_aged(const Call& call, int quarters) const;  // Of its lifetime.
+  Time resend_deadline(const Call& call) const { return key_aged(call, 2); }
   void set_clock();
   void begin(const Call& call);
   void await_commit(CallId id);
@@ -242,6 +256,7 @@ class Calls final : public Device {
   std::string why_no_first_attempt(const Call& call, const CallOutlet* outlet) const;
   std::optional<Time> awaits_report_until(const Call& call) const;
   bool has_its_turn(const Call& call);
+  bool awaits_slot(const Call& call);
   void dial(CallId id, CallOutlet& outlet);
   std::string why_no_resend(const Call& call, const CallOutlet* outlet) const;
   void send(const Call& call, CallOutlet& outlet);

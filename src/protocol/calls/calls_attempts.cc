@@ -7,7 +7,8 @@ namespace {
 // Waits double up to these. An attempt that finds no connection costs the service nothing.
 constexpr Duration kLongestRedial = 2s;
 constexpr Duration kLongestResend = 30s;
-constexpr Duration kReminder = 60s;  // Between events about trouble.
+constexpr Duration kLongestAskedWait = 10min;  // One wrong Retry-After must not cost a payment its day.
+constexpr Duration kReminder = 60s;            // Between events about trouble.
 
 }  // namespace
 
@@ -33,7 +34,12 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
     routes_[call.outlet].reached_at =
         found_none || last.delivery == Delivery::unknown ? kLongAgo : context_.now();
   }
-  // Only a payment is worth asking again for an answer that would be just as unreadable.
+  open.needs_http1 = open.needs_http1 || last.stream_broke;
+  // Only a payment is worth asking once more for an answer that will probably be just as unreadable.
+  if (last.is_unreadable && call.has_effect && std::exchange(open.was_unreadable, true)) {
+    open.maybe_sent = true;
+    return doubt(call, std::string(last.why), CallError::too_large);
+  }
   const bool has_answer = last.delivery == Delivery::answered || (last.is_unreadable && !call.has_effect);
   const std::optional<Effect> effect = has_answer ? effect_of(call, last.status) : std::nullopt;
   effect ? answer(call, *effect) : try_again(call);
@@ -135,14 +141,15 @@ void Calls::back_off(const Call& call) {
                                                       : void(route.in_outage.erase(id));
   // Calls that failed together do not come back together.
   const Duration spread = Duration(context_.ports.clock.random() % (open.wait / 4).count());
-  open.not_before = now + last.retry_after;
+  const Duration asked_for = std::min(last.retry_after, kLongestAskedWait);
+  open.not_before = now + asked_for;
   Time due = std::max(now + open.wait, open.not_before) + spread;
   if (call.has_effect && clock_.is_set() && may_have_arrived(call))
     due = std::min(due, resend_deadline(call));
   schedule(id, due);
-  if (last.retry_after > 0s && !call.key_header.empty() && clock_.is_set() && clock_.hears_majority()) {
+  if (asked_for > 0s && !call.key_header.empty() && clock_.is_set() && clock_.hears_majority()) {
     Call waiting = call;
-    waiting.not_before = clock_.stamp() + last.retry_after;
+    waiting.not_before = clock_.stamp() + asked_for;
     book_.put(std::move(waiting));
   }
 }

@@ -34,7 +34,7 @@ std::string Calls::what_happened(const Call& call) const {
 
 void Calls::doubt(Call call, const std::string& why, CallError error) {
   if (!call.has_effect) return end_unanswered(std::move(call), error, why);
-  if (call.effect == Effect::ran) return end_unsent(call, already_made_at(call.outlet), already_made(call));
+  if (call.effect == Effect::ran) return end_unsent(call, in_place_of_response(call));
   const std::string text = fmt::format("call {} is in doubt: {}", to_string(call.id), why);
   hooks_.note(EventKind::call_in_doubt, fmt::format("{}: {}", call.outlet, text));
   const Open& open = open_.at(call.id);
@@ -45,7 +45,7 @@ void Calls::doubt(Call call, const std::string& why, CallError error) {
   call.effect = open.effect;
   call.report_follows = !open.report_came;
   call.why = why;
-  turn_callers_away(std::move(call), error, text);
+  turn_callers_away(std::move(call), error_response(error, text));
 }
 
 void Calls::give_up(CallId id, Callback<GivenUp> done) {
@@ -218,11 +218,11 @@ Result<> Calls::resolve(CallId id, Resolution resolution) {
   Call call = *known;
   call.stage = CallStage::answered;
   call.effect = was_sent ? Effect::ran : Effect::none;
-  call.key_is_programs = call.key_is_programs && was_sent;
   call.senders.clear();
   call.why.clear();
   call.status = 0;
   call.unattended = false;
+  if (!was_sent && debts_.names(call.debt)) call.consumed = false;  // What it has read was the doubt.
   call.resolved = was_sent ? book_.last_settled() + 1 : 0;
   file_answered(std::move(call));
   return {};

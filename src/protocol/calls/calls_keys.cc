@@ -1,11 +1,8 @@
-// What a request gets if an earlier call has its key, and for how long calls and their keys are kept.
+// What a request gets if an earlier call has its key.
 #include "protocol/calls/calls.h"
 
 namespace keel {
 namespace {
-
-// The rest of the room for responses is enough for all the calls that a program can have open.
-constexpr size_t kMostBytesRead = Table::kBytesForCallResponses / 20;
 
 std::string fate_of(const Call& call) {
   if (call.stage != CallStage::answered)
@@ -58,18 +55,19 @@ uint32_t origin_after(const Call& first, const Call& call) {
 
 }  // namespace
 
-std::string Calls::already_made(const Call& first) {
-  return first.status == 0
-             ? "an operator has found that the call with this key was sent"
-             : fmt::format("the call with this key got the status {}, and its response is not kept",
-                           first.status);
-}
-
-// No retry with new credentials may get a 4xx.
-CallError Calls::already_made_at(const std::string& outlet) const {
-  const CallTerms& terms = terms_of(outlet);
-  return terms.varying_headers.empty() && terms.renewed_headers.empty() ? CallError::already_made
-                                                                        : CallError::already_made_as_5xx;
+// For a call that is over. Only a success or an operator's finding shows that the payment was made.
+Bytes Calls::in_place_of_response(const Call& call) const {
+  if (call.status == 0 && call.effect == Effect::none)
+    return error_response(CallError::not_sent, "the call with this key was not sent");
+  const std::string why =
+      call.status == 0 ? "an operator has found that the call with this key was sent"
+                       : fmt::format("the call with this key got the status {}, and its response is not kept",
+                                     call.status);
+  if (call.status != 0 && !is_success(call.status)) return gone_response(call.status, why);
+  // No retry with new credentials may get a 4xx for a payment that was made.
+  const CallTerms& terms = terms_of(call.outlet);
+  const bool may_vary = !terms.varying_headers.empty() || !terms.renewed_headers.empty();
+  return error_response(may_vary ? CallError::already_made_as_5xx : CallError::already_made, why);
 }
 
 std::string Calls::difference_from(const Call& first, const Call& call, const CallRequest& request) const {
@@ -92,16 +90,22 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   const bool has_sufficed =
       is_redirected ||
       (first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500));
-  const bool was_refused = is_over && first.effect == Effect::none && (!first.unattended || has_sufficed);
+  const bool may_try_again =
+      is_over && first.effect == Effect::none && (is_redirected || !awaits_fetch(first));
+  const bool was_refused = may_try_again && (!first.unattended || has_sufficed || first.status == 0);
   // Other credentials may be the very cure for a refusal, so that need not have been read.
-  const bool mends =
-      !difference.empty() && is_over && first.effect == Effect::none && first.digest == call.digest;
-  if (!difference.empty()) {
+  const bool mends = may_try_again && first.digest == call.digest &&
+                     !has_same_credentials(first.print, request, terms_of(call.outlet));
+  // A successor has its own credentials, and learns nothing from `key-reused`.
+  const bool fetches_refusal =
+      is_over && first.effect == Effect::none && !may_try_again && first.digest == call.digest;
+  if (!difference.empty() && !fetches_refusal) {
     const bool is_free = was_refused ? is_redirected || !debts_.is_listed(first.debt, true)
                                      : is_over && first.debt == 0 && first.key_expiry < pages_->clock();
     if (!is_free && !mends) return refuse(news, CallError::key_reused, key_reused(first, call, difference));
-  } else if (!was_refused && !(is_over && first.debt == 0 && book_.response(first.id).empty() &&
-                               fetch(call, first, request))) {
+  } else if (!was_refused && !mends &&
+             !(is_over && first.debt == 0 && book_.response(first.id).empty() &&
+               fetch(call, first, request))) {
     if (first.digest == call.digest) renew(first, request, news.request);
     return join(std::move(first), news);
   }
@@ -117,10 +121,18 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
     first.unattended = false;
     first.consumed = true;
   }
-  first.key_is_programs = false;
-  file_answered(std::move(first));
+  // One that was never sent may have ended before the pages had shown that its key is free.
+  const bool key_is_free = first.status != 0 || first.effect != Effect::none;
+  give_up_key(std::move(first), call);
   note_request(call, news.serial);
-  add(std::move(call), std::move(news.request), true);
+  add(std::move(call), std::move(news.request), key_is_free);
+}
+
+void Calls::give_up_key(Call first, Call& heir) {
+  first.key_is_programs = false;
+  first.is_superseded = first.effect == Effect::none;
+  if (heir.effect == Effect::ran) heir.read_as = std::exchange(first.read_as, 0);  // It only fetches.
+  file_answered(std::move(first), "");
 }
 
 // A service with keys gives a resend the response that Keel has dropped, while it surely knows the key.
@@ -164,9 +176,10 @@ void Calls::join(Call first, const GuestCall& repeat) {
     const Caller caller{repeat.ticket, std::exchange(first.ticket, repeat.ticket)};
     first.unattended = first.consumed = false;
     book_.put(first);
-    if (is_stored) return tell_outcome(caller, debt, already_made_at(first.outlet), already_made(first));
-    return tell_outcome(caller, debt, CallError::in_doubt,
-                        fmt::format("call {} is in doubt: {}", to_string(id), first.why));
+    if (is_stored) return tell_outcome(caller, debt, in_place_of_response(first));
+    return tell_outcome(caller, debt,
+                        error_response(CallError::in_doubt,
+                                       fmt::format("call {} is in doubt: {}", to_string(id), first.why)));
   }
 
   const bool has_answer = is_stored || open_.at(id).state == Open::State::answered;
@@ -212,7 +225,7 @@ void Calls::read_pages() {
     Bytes response;
     if (!cache_.attempt([&] { response = Bytes(pages_->response(call.id)); })) break;
     // Only an import can bring that.
-    if (response.empty()) response = error_response(already_made_at(call.outlet), already_made(call));
+    if (response.empty()) response = in_place_of_response(call);
     deliver(call, awaiting_pages_.front().second, call.status, response);
   }
   if (std::erase_if(unchecked_, std::bind_front(&Calls::check_key, this)) > 0) pump(lease_->load());
@@ -232,6 +245,7 @@ bool Calls::check_key(CallId id) {
   const CallRequest request = parse_call(book_.request(id)).value_or(CallRequest{});
   const std::string difference = difference_from(*first, call, request);
   if (!difference.empty()) {
+    call.key_is_programs = false;  // It stays the first one's.
     end_without_effect(call, CallError::key_reused, key_reused(*first, call, difference));
   } else if (no_room.empty() && fetch(call, *first, request)) {
     book_.put(std::move(call));
@@ -243,55 +257,9 @@ bool Calls::check_key(CallId id) {
     call.print = first->print;
     call.first_allowed = first->first_allowed;
     call.clock_series = first->clock_series;
-    end_unsent(std::move(call), already_made_at(first->outlet), already_made(*first));
+    end_unsent(std::move(call), in_place_of_response(*first));
   }
   return true;
-}
-
-bool Calls::is_owed(const Call& call) const {
-  return call.has_effect && call.debt != 0 &&
-         (book_.has_refusal_for(call.debt) || debts_.is_listed(call.debt, call.consumed));
-}
-
-void Calls::file_answered(Call call, std::optional<std::string> response) {
-  if (call.callers.empty() && !is_owed(call)) {
-    if (!call.key_is_programs || (call.effect == Effect::none && !call.is_in_redirect()))
-      return book_.erase(call.id);
-    // A retry makes it owed again, and the key's lifetime counts from the last time that it was.
-    if (call.debt != 0 || call.key_expiry == 0s) call.key_expiry = pages_->expiry_from_now(call);
-    call.ticket = call.debt = call.paged_bytes = 0;
-    call.unattended = false;
-    call.consumed = true;
-    call.settled = book_.last_settled() + 1;
-  }
-  book_.put(std::move(call), "", std::move(response));
-  trim();
-}
-
-void Calls::trim() {
-  book_.trim(CallBook::Overflow{
-      [this](const Call& call) { return pages_->add_key(call); },
-      [this](CallId id, std::string_view response) { return pages_->add_response(id, response); }});
-}
-
-// A kernel says that outcomes are consumed only when all threads rest, which a busy program's never do. Its
-// own list still has those that settle here, whose callers had stayed for their responses.
-void Calls::settle_what_was_read() {
-  while (book_.owed().size() > limits::kOwedCalls / 2 || book_.paged_bytes() > kMostBytesRead) {
-    const Call* oldest = book_.oldest_attended();
-    if (oldest == nullptr) return;
-    Call call = *oldest;
-    call.consumed = true;
-    file_answered(std::move(call));
-  }
-}
-
-void Calls::follow_debts() {
-  if (std::exchange(debts_edition_, debts_.edition()) == debts_.edition()) return;
-  std::vector<CallId> paid;
-  std::ranges::copy_if(book_.owed(), std::back_inserter(paid),
-                       [this](CallId id) { return !is_owed(*book_.find(id)); });
-  for (const CallId id : paid) file_answered(*book_.find(id));
 }
 
 }  // namespace keel

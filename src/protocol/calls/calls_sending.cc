@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kConnectionLasts = 1s;
 // For the members' answers to a heartbeat, which have readings of their clocks.
 constexpr Duration kClockWait = 1s;
+// All the calls that an outage has held up would otherwise take the host's core together when it ends.
+constexpr Duration kBetweenRetries = 200us;
+constexpr Duration kRetryBurst = 128 * kBetweenRetries;
 
 }  // namespace
 
@@ -42,11 +45,11 @@ uint32_t Calls::series_of(const Call& call) const {
   return static_cast<uint32_t>(hash64(terms, clock_.series())) | 1;
 }
 
-Time Calls::resend_deadline(const Call& call) const {
+Time Calls::key_aged(const Call& call, int quarters) const {
   if (call.key_header.empty()) return Time::max();
   const CallTerms& terms = terms_of(call.outlet);
   const Duration lifetime = terms.key_header.empty() ? call.key_lifetime : terms.key_lifetime;
-  return clock_.host_time(call.first_allowed) + std::min(call.key_lifetime, lifetime) / 2;
+  return clock_.host_time(call.first_allowed) + std::min(call.key_lifetime, lifetime) / 4 * quarters;
 }
 
 void Calls::set_clock() {
@@ -84,7 +87,7 @@ void Calls::schedule(CallId id, Time due) {
 // What it waits for has been mended.
 void Calls::hasten(CallId id) {
   const Open& open = open_.at(id);
-  if (open.state == Open::State::due) schedule(id, std::min(open.due, open.not_before));
+  if (open.state == Open::State::due && !open.has_slot) schedule(id, std::min(open.due, open.not_before));
 }
 
 void Calls::close(CallId id) {
@@ -230,6 +233,7 @@ void Calls::step_to_service(const Call& call, CallOutlet* outlet) {
       return schedule(id, now + timing::kRetry);
     }
   }
+  if (awaits_slot(call)) return;
   if (call.needs_sender() && call.key_header.empty() && !is_mine(call) && !has_connection(call))
     return dial(id, *outlet);
   // A call that has never left can pass to another client, and its key can begin its life again.
@@ -250,6 +254,18 @@ bool Calls::has_its_turn(const Call& call) {
   Route& route = routes_[call.outlet];
   if (route.pause > 0s && !route.trial && context_.now() >= route.pause_ends) route.trial = call.id;
   return route.pause == 0s || route.trial == call.id;
+}
+
+bool Calls::awaits_slot(const Call& call) {
+  Open& open = open_.at(call.id);
+  if (open.wait == 0s || std::exchange(open.has_slot, false)) return false;
+  const Time now = context_.now();
+  Time& next = context_.next_retry[call.outlet];
+  next = std::max(next, now - kRetryBurst) + kBetweenRetries;
+  // The wait must not cost it its key.
+  open.has_slot = next > now && (!call.has_effect || !may_have_arrived(call) || next < resend_deadline(call));
+  if (open.has_slot) schedule(call.id, next);
+  return open.has_slot;
 }
 
 void Calls::dial(CallId id, CallOutlet& outlet) {
@@ -289,6 +305,7 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
   if (!request) return doubt(call, "its request is damaged");  // Only an import can bring that.
   if (!call.key_header.empty()) set_field(*request, call.key_header, call.key);
   Open& open = open_.at(id);
+  request->needs_http1 = open.needs_http1;
   open.state = Open::State::flying;
   open.flight = std::make_shared<Flight>();
   open.flight->on_end = hooks_.bulkhead.guard([this, id] {
@@ -296,7 +313,7 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
     pump(lease_->load());
   });
   open.revoked = std::make_shared<std::atomic<bool>>(false);
-  outlet.send(std::move(*request), {lease_, resend_deadline(call), open.revoked},
+  outlet.send(std::move(*request), {lease_, resend_deadline(call), open.revoked, key_aged(call, 3)},
               [flight = open.flight](Attempt attempt) {
                 flight->attempt = std::move(attempt);
                 if (const auto on_end = std::exchange(flight->on_end, nullptr)) on_end();

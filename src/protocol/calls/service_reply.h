@@ -12,6 +12,9 @@ namespace keel {
 // A holder's reply in place of its guest (holder/loans.h). It reads as `not_run`.
 inline constexpr std::string_view kNoMemoryInRing =
     "HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\nContent-Length: 9\r\n\r\nno memory";
+// Likewise, to a call whose caller has withdrawn it.
+inline constexpr std::string_view kWithdrawn =
+    "HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\nContent-Length: 9\r\n\r\nwithdrawn";
 
 struct ServiceReply {
   enum class Kind : uint8_t {

@@ -22,7 +22,8 @@ KEEL_FIELDS(CalleesWord, (400, call));
 
 namespace {
 
-constexpr int kNumberBits = 40;  // For each generation.
+constexpr int kNumberBits = 40;                 // For each generation.
+constexpr std::string_view kClosing = "close";  // No call has this body.
 constexpr size_t kCallsPerLane = 32;
 static_assert(kCallsPerLane <= limits::kAwaitedNumbers);
 // A head of the shortest lines doubles when it is written out.
@@ -124,7 +125,18 @@ Submission copys_question(const Call& call) {
           .is_question = true};
 }
 
-bool is_copys_question(const Submission& submission) {
+Submission closing_question(const VmRecord& caller, const Call& call) {
+  Submission question = submission_for(caller, call);
+  question.number = inbox_number(call.id);
+  question.body = kClosing;
+  return question;
+}
+
+bool closes_number(const Submission& submission) {
+  return submission.body == kClosing && senders::is_vm(submission.owner);
+}
+
+bool is_about_a_call(const Submission& submission) {
   return submission.is_question && submission.number != 0 && senders::is_vm(submission.owner);
 }
 

@@ -37,10 +37,14 @@ bool is_client_of(VmId caller, std::string_view client);
 std::string encode_ended(std::vector<uint64_t> numbers);
 std::vector<uint64_t> decode_ended(std::string answer);
 
-// A copy's question about a call of its original, whose answer says whether that can run or has.
+// A question about a call in doubt, whose answer says whether that can run or has.
 enum class CallAtCallee : uint8_t { untold, unheard_of, open, ran, refused, forgotten, unanswered };
 Submission copys_question(const Call& call);
-bool is_copys_question(const Submission& submission);
+// For a VM's own call, which may still be on its way. So a callee that has not heard of it first takes its
+// number as one that it has turned away, unless its host is of 0.7.0 or before.
+Submission closing_question(const VmRecord& caller, const Call& call);
+bool is_about_a_call(const Submission& submission);  // It is one of those two.
+bool closes_number(const Submission& submission);    // It is the second, or the request that is made of it.
 std::string encode_at_callee(const Fate& fate);
 CallAtCallee decode_at_callee(std::string answer);  // A host of 0.5.0 leaves it untold.
 

@@ -24,6 +24,7 @@ struct Debt {
   uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
   bool was_read = false;    // By its program, whose end was unclean.
   std::string tcp;          // With a `count` of 1: it stands for TCP data instead, and this says which.
+  bool is_unsafe_to_repeat = false;  // Only in a report: it is a call, whose repeat could be sent.
 
   uint64_t call() const { return repeats != 0 ? repeats : id; }
   uint64_t swaps() const { return std::max<uint64_t>(count, 1); }

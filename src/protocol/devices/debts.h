@@ -19,6 +19,7 @@
 #include "protocol/devices/debt_repeats.h"
 #include "protocol/devices/debt_stray.h"
 #include "protocol/wire/calls.h"
+#include "protocol/wire/version.h"
 
 namespace keel {
 
@@ -31,6 +32,8 @@ struct CallOutcome {
   CallId call;
   SwapVerdict verdict = SwapVerdict::open;
   uint32_t status = 0;
+  bool has_key = false;        // A repeat with that is not sent.
+  bool is_superseded = false;  // As in Call.
 };
 
 struct DebtReport {
@@ -52,6 +55,7 @@ struct DebtAccount {
   struct Mark {
     std::string outlet;
     uint64_t last = 0;
+    uint64_t inherited = 0;  // Those up to here are surely an earlier program's.
 
     bool operator==(const Mark&) const = default;
   };
@@ -110,7 +114,7 @@ class Debts {
 
   // Takes over the payments of the present program, which has ended.
   void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool is_clean,
-               const network::Traffic& traffic);
+               const network::Traffic& traffic, Version level);
   void change_program();  // Before the next is recorded, and after the clock is.
   void decided(const std::string& outlet, const Outcome& outcome);
   uint64_t note_call(uint64_t serial);  // Gives its id, which never changes.
@@ -119,6 +123,10 @@ class Debts {
   void set_exempt(uint64_t serial, bool is_exempt);
   // Whether the call is on the list, or may yet join it. `consumed` is of the latest request for it.
   bool is_listed(uint64_t id, bool consumed) const;
+  bool names(uint64_t call) const { return listed_calls_.contains(call); }  // In an entry of its own.
+  bool may_come_to_name(uint64_t call) const;  // At an end of the present program, even if that has read it.
+  // The number of the first swap there that is the present program's.
+  uint64_t first_own_swap(const std::string& outlet) const;
   // An operator is given this `through` of the report for `owing`.
   void note_shown(uint64_t through, const Owing& owing);
   // No id may be above that. Nobody can answer for the rest of a transfer that is under way. So `through`
@@ -133,7 +141,7 @@ class Debts {
     return account_.acknowledged - std::min(account_.acknowledged, account_.base);
   }
   uint64_t mark(const std::string& outlet) const;
-  void set_mark(const std::string& outlet, uint64_t last);
+  void set_mark(const std::string& outlet, uint64_t last, uint64_t inherited = 0);
   bool has_any_swap() const;
   uint64_t swaps_made() const;
   uint64_t last_id(const Owing& owing) const;
@@ -142,6 +150,9 @@ class Debts {
   uint64_t last_open_ticket() const { return state().open.empty() ? 0 : state().open.rbegin()->first; }
   bool has_open_request_through(uint64_t ticket) const;
   SwapVerdict verdict_now(const Debt& debt) const;
+  bool is_unsafe_to_repeat(const Debt& debt) const;
+  void fit_in_a_page(const std::vector<Debt>& debts, std::vector<Debt>& read);
+  void append_read(std::vector<Debt> read);
   void merge_repeats(std::vector<Debt>& debts) const;
   std::vector<Debt> of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const;
   void add_open_swaps(const std::string& outlet, uint64_t& id, std::vector<Debt>& to) const;

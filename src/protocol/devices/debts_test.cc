@@ -31,9 +31,9 @@ class DebtsTest : public testing::Test {
     debts.acknowledge({through}, word);
   }
 
-  void end(const Owing& word, bool is_clean) {
+  void end(const Owing& word, bool is_clean, Version level = kNinthLevel) {
     journal.record(device::Ended{GuestExit{}});
-    debts.collect(word, {}, is_clean, connections.traffic());
+    debts.collect(word, {}, is_clean, connections.traffic(), level);
     connections.clear_traffic();
   }
 
@@ -57,6 +57,18 @@ class DebtsTest : public testing::Test {
   Owing owing{.known = true, .keeps_read = true, .list = OwedList{}};
 };
 
+TEST_F(DebtsTest, AListFitsInOnePageWhileAnOldKernelMayShowIt) {
+  for (int count = 0; count < 800; ++count) pay();
+  end(owing, false, kNinthLevel - 1);
+  const auto entries = listed();
+  EXPECT_LT(entries.size() *
+                std::string_view("id=&outlet=default&number=&outcome=made&key=&value=&value_size=").size(),
+            32 * KiB);
+  EXPECT_EQ(entries.front().second + entries.size() - 1, 800);
+  EXPECT_EQ(entries.back(), std::pair(800UL, 0UL));
+  EXPECT_EQ(debts.report(owing, {}).read.size(), entries.front().second - 1);
+}
+
 TEST_F(DebtsTest, AnUncleanEndListsAllThatWasReadAndHoldsTheNextProgram) {
   pay();
   pay();
@@ -79,6 +91,12 @@ TEST_F(DebtsTest, NoAcknowledgementCoversTheTcpDataOfAProgramThatLives) {
   acknowledge(1, {});
   EXPECT_THAT(listed(), ElementsAre(Pair(2, 1)));
   EXPECT_TRUE(debts.holds_program());
+}
+
+TEST_F(DebtsTest, ASuccessorIsToldWhatWasLostOnAConnection) {
+  connections.note_data();
+  end(owing, false);
+  EXPECT_THAT(debts.for_successor().at(0).key, testing::HasSubstr("TCP"));
 }
 
 TEST_F(DebtsTest, ACleanEndOnlyInforms) {

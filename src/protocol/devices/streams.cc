@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "protocol/lineage/lineage.h"
+#include "protocol/program/http_guest.h"
 #include "protocol/usage/ties.h"
 
 namespace keel {
@@ -88,8 +89,13 @@ void Streams::answered(const std::string& outlet, Outcome outcome) {
 
 std::vector<SwapNumbers> Streams::numbers(const OutletNames& outlets) const {
   std::vector<SwapNumbers> all;
-  for (const std::string& outlet : outlets)
-    all.push_back({outlet, state().stream(outlet).issued() + 1, state().stream(outlet).learned + 1});
+  // A service's kernel tells them apart itself, and wakes its writers at each.
+  const bool has_port = state().program && http_guest::port_in(state().program->environment) != 0;
+  for (const std::string& outlet : outlets) {
+    const StreamState& stream = state().stream(outlet);
+    all.push_back(
+        {outlet, stream.issued() + 1, stream.learned + 1, has_port ? 1 : debts_.first_own_swap(outlet)});
+  }
   return all;
 }
 

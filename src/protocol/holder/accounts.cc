@@ -40,7 +40,7 @@ bool Accounts::has_collected_debts() {
       guest_.runs() || !tenure_.replicated() ? std::nullopt : judge_end_at_rest();
   if (!verdict) return false;
   debts_.collect(tenure_.serves_http() ? *guest_.owing() : Owing{}, guest_.untaken(),
-                 verdict == EndVerdict::clean, network_.device().traffic());
+                 verdict == EndVerdict::clean, network_.device().traffic(), tenure_.context.level());
   network_.device().clear_traffic();
   output_.cut();
   return true;

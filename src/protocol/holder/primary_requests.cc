@@ -18,10 +18,7 @@ void Primary::route(Submission submission, Callback<std::string> done,
   if (output_.is_full()) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   if (asks_for_waits(submission)) return done(encode_waits(leased() ? admission_->waits() : Waits{}));
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
-  if (is_copys_question(submission)) {
-    return reception_.trace(
-        submission, [done = std::move(done)](const Result<Fate>& fate) { done(fate.map(encode_at_callee)); });
-  }
+  if (is_about_a_call(submission)) return reception_.tell_of_call(submission, done);
   reception_.submit(std::move(submission), std::move(done), std::move(caller_has_left));
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/holder/reception.h"
 
 #include "protocol/calls/caller_fence.h"
+#include "protocol/calls/service_reply.h"
 #include "protocol/calls/vm_calls.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/inbox_tables.h"
@@ -123,6 +124,7 @@ void Reception::admit(Submission submission, Callback<std::string> done) {
       check_names_its_vm(submission, name_reused).and_then([&] { return inbox_.address(submission, vm); });
   if (!addressed)
     return output_.after_commit([done = std::move(done), addressed] { done(pass_on(addressed)); });
+  if (closes_number(submission)) return close_number(std::move(submission), std::move(done));
   const std::string owner = submission.client == kCommonClient ? submission.owner : "";
   auto request =
       inbox_.submit(std::move(submission), std::move(done),
@@ -131,6 +133,13 @@ void Reception::admit(Submission submission, Callback<std::string> done) {
   tenure_.activity.admit(request->ticket, request->client, request->number, owner, context_.now());
   inbox_.hold(std::move(*request));
   hooks_.on_waiting();
+}
+
+void Reception::close_number(Submission submission, Callback<std::string> done) {
+  if (inbox_.knows(submission)) return done("");
+  if (const auto request = inbox_.submit(std::move(submission), std::move(done), ""))
+    inbox_.turn_away(request->ticket, std::string(kWithdrawn));
+  output_.cut_if_changed();
 }
 
 void Reception::taken(const GuestInput& input) {

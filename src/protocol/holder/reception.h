@@ -30,6 +30,7 @@ class Reception final : public Device {
 
   // reception_operators.cc
   void trace(const Submission& submission, Callback<Fate> done);
+  void tell_of_call(const Submission& question, const Callback<std::string>& done);  // See vm_calls.h.
   // `find_calls` may miss the same pages as the inbox.
   void trace_key(const std::string& key, const std::vector<std::string>& hostnames,
                  const std::function<std::vector<TracedCall>()>& find_calls, Callback<KeyTrace> done);
@@ -66,6 +67,7 @@ class Reception final : public Device {
   void learn_terms(Submission question, Callback<std::string> done);
   Inbox::Wait try_submit(Submission& submission,
                          Callback<std::string>& done);  // Takes both, unless it waits.
+  void close_number(Submission submission, Callback<std::string> done);
   void admit(Submission submission, Callback<std::string> done);
   void ask_for_pages();
   void move_clients_to_pages();

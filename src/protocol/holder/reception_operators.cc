@@ -1,5 +1,6 @@
 // What operators ask about a VM's clients and requests.
 #include "protocol/calls/call_list.h"
+#include "protocol/calls/vm_calls.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/secrets.h"
 #include "protocol/holder/reception.h"
@@ -20,6 +21,19 @@ void Reception::after_reading(std::function<void()> reads, Callback<T> done,
   lobby_.add(
       {std::move(attempt), [done = std::move(done)](const Error& error) { done(tl::unexpected(error)); }});
   ask_for_pages();
+}
+
+void Reception::tell_of_call(const Submission& question, const Callback<std::string>& done) {
+  const auto tell = [this, question, done] {
+    trace(question, [done](const Result<Fate>& fate) { done(fate.map(encode_at_callee)); });
+  };
+  if (!closes_number(question)) return tell();
+  Submission request = question;
+  request.is_question = false;
+  const auto closed = [tell, done](const Result<std::string>& answer) {
+    answer || answer.error().code == Errc::too_old ? tell() : done(answer);
+  };
+  submit(std::move(request), closed, nullptr);
 }
 
 void Reception::trace(const Submission& submission, Callback<Fate> done) {

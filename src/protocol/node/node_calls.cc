@@ -54,24 +54,32 @@ Result<> check_reports(const Call& call) {
 }
 
 // A forced recovery or a restore can make a VM forget what it ran.
-void check_not_run(Directory& directory, const Call& call, const Callback<>& done) {
+tl::unexpected<Error> not_run_so_far(const Call& call) {
+  return unproven(call,
+                  fmt::format("the VM {} knows of no run of it, but may have forgotten one", call.callee));
+}
+
+void check_original(Directory& directory, const Call& call, const Callback<>& done) {
   read_present_id(directory, call.original, [call, done](const Result<VmId>& original) {
     if (!original) return done(pass_on(original));
     if (*original == call.original_id) {
       return done(fail(Errc::conflict, reason::kMayStillSend, "its original, {}, may still send this call",
                        call.original));
     }
-    done(unproven(call,
-                  fmt::format("the VM {} knows of no run of it, but may have forgotten one", call.callee)));
+    done(not_run_so_far(call));
   });
 }
 
-// No host of a copy has sent its original's calls, but the original may have, or may yet.
-void check_with_callee(Context& context, const Call& call, const Callback<>& done) {
+// A call can wait in its callee's inbox long after its senders have ceased. No host of a copy has sent its
+// original's calls, but the original may have, or may yet.
+void check_with_callee(Context& context, const Call& call, Submission question, const Callback<>& done) {
   const auto answered = [&context, call, done](Result<std::string> answer) {
     if (!answer && answer.error().code == Errc::not_found)
       return done(unproven(call, fmt::format("there is no VM {} to ask", call.callee)));
-    switch (answer ? decode_at_callee(std::move(*answer)) : CallAtCallee::untold) {
+    CallAtCallee word = answer ? decode_at_callee(std::move(*answer)) : CallAtCallee::untold;
+    if (word == CallAtCallee::unheard_of && !call.original_id)
+      word = CallAtCallee::untold;  // It is not closed.
+    switch (word) {
       case CallAtCallee::untold:
         return done(
             fail(Errc::conflict, reason::kMayStillSend,
@@ -92,10 +100,10 @@ void check_with_callee(Context& context, const Call& call, const Callback<>& don
             call, fmt::format("the VM {} took it, and gave no response that says what it did", call.callee)));
       case CallAtCallee::refused:
       case CallAtCallee::unheard_of:
-        return check_not_run(context.directory, call, done);
+        return call.original_id ? check_original(context.directory, call, done) : done(not_run_so_far(call));
     }
   };
-  context.submit(copys_question(call), answered, nullptr);
+  context.submit(std::move(question), answered, nullptr);
 }
 
 }  // namespace
@@ -139,13 +147,24 @@ void Node::resolve_call(const std::string& name, CallId id, Resolution resolutio
   };
   const Call* call = asked->calls().in_doubt(id);
   if (call == nullptr || resolution == Resolution::sent) return resolve({});
-  if (call->original_id) return check_with_callee(parts_->context, *call, resolve);
+  if (call->original_id) return check_with_callee(parts_->context, *call, copys_question(*call), resolve);
+  Callback<> after_senders = resolve;
+  // A call that is bound to no VM was in the part that a forced recovery has kept, and may be bound in the
+  // rest.
+  const VmRecord* callee = call->is_to_vm() ? parts_->context.directory.find(call->callee) : nullptr;
+  if (call->callee_id || callee != nullptr) {
+    Submission question = asked->calls().closing_question(*call);
+    if (!question.vm_id) question.vm_id = callee->id;
+    after_senders = [this, call = *call, question, resolve](const Result<>& ceased) {
+      ceased ? check_with_callee(parts_->context, call, question, resolve) : resolve(ceased);
+    };
+  }
   std::vector<HostId> hosts = call->sending_hosts();
   survey(hosts, name, kSurveyWait, [=, this](const std::map<HostId, HostReport>& reports) mutable {
     std::erase_if(hosts, [&](const HostId& host) {
       return reports.contains(host) && has_ceased(reports.at(host), name, generation);
     });
-    check_lost(leases(), hosts, resolve);
+    check_lost(leases(), hosts, after_senders);
   });
 }
 

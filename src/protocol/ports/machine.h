@@ -156,6 +156,7 @@ struct SwapNumbers {
   std::string outlet = kDefaultOutlet;
   uint64_t next = 1;         // The number that the guest's next swap will have.
   uint64_t oldest_open = 1;  // The first whose outcome it has not taken, perhaps an earlier program's.
+  uint64_t first_own = 1;  // The outcomes before this one only make room, and the program does not get them.
 
   uint64_t open() const { return next - oldest_open; }
 };

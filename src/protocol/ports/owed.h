@@ -58,6 +58,8 @@ struct Owing {
 struct InheritedSwap : OwedSwap {
   std::string outlet_name;
   uint64_t count = 0;  // If not 0, this only stands for so many that are not listed.
+  // With a `count`, the key says which TCP connection it stands for, if any.
+  bool is_unsafe_to_repeat = false;  // As in Debt.
 };
 
 }  // namespace keel

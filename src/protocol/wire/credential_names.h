@@ -19,7 +19,8 @@ bool is_set_by_proxy(const std::string& header);
 
 // These take a cookie's name in lower case, and say that it only tells which server a balancer has chosen.
 // A wrong yes from the first would show one caller's reply to another, so it knows fewer.
+// Stored prints rest on both.
 bool is_surely_a_balancers(const std::string& cookie);
-bool seems_a_balancers(const std::string& cookie);  // Stored prints of calls rest on it, so it cannot change.
+bool seems_a_balancers(const std::string& cookie);  // Only for the prints of calls that 0.7.0 stored.
 
 }  // namespace keel::credential_names

@@ -21,7 +21,18 @@ std::string cut_off(std::string_view event) {
   return start;
 }
 
-std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline,
+bool has_room_at(const std::vector<SwapNumbers>& outlets, size_t place) {
+  const OutletShares shares(limits::kOpenSwaps, outlets.size());
+  size_t borrowed = 0;
+  for (const SwapNumbers& numbers : outlets) borrowed += shares.borrowed(numbers.open());
+  return shares.has_room(outlets[place].open(), borrowed);
+}
+
+bool has_own_swap_open(const SwapNumbers& at) { return at.next > std::max(at.oldest_open, at.first_own); }
+
+constexpr int64_t kSkipped = INT64_MIN;  // The outcome of an earlier program's swap.
+
+std::optional<int64_t> next_input(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline,
                                   const Wanted& wanted) {
   if (!guest.memory.allows(address, sizeof(keel_event), PROT_WRITE)) return -EFAULT;
   if (wanted.owner && !guest.memory.allows(*wanted.owner, sizeof(keel_owner), PROT_WRITE)) return -EFAULT;
@@ -59,8 +70,16 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
   std::memcpy(&event, input->event.data(), kEventHeaderSize);
   if (event.type == KEEL_OUTCOME) {
     const auto [outlet, number] = SwapId::unpack(event.number);
-    uint64_t& oldest_open = guest.outlets.at(outlet).oldest_open;
-    oldest_open = std::max(oldest_open, number + 1);
+    SwapNumbers& numbers = guest.outlets.at(outlet);
+    const bool is_inherited = number < numbers.first_own;
+    // A program that waits for room must wake, even if it has no outcome of its own to come.
+    const bool wakes = is_inherited && !has_room_at(guest.outlets, outlet) &&
+                       std::ranges::none_of(guest.outlets, has_own_swap_open);
+    numbers.oldest_open = std::max(numbers.oldest_open, number + 1);
+    if (is_inherited) {
+      guest.inputs.take(wanted.outcomes_only);
+      return wakes ? int64_t{KEEL_NOTHING} : kSkipped;
+    }
   } else if (event.type == KEEL_REQUEST) {
     guest.state.awaited_request = 1;
   }
@@ -73,6 +92,13 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
   return event.type;
 }
 
+std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline,
+                                  const Wanted& wanted) {
+  std::optional<int64_t> result = kSkipped;
+  while (result == kSkipped) result = next_input(guest, scheduler, address, deadline, wanted);
+  return result;
+}
+
 int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
   // The kernel's may have a head besides the largest body.
   const bool by_kernel = guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0;
@@ -83,13 +109,6 @@ int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
   if (guest.state.exit_call == ExitCall::begun) guest.state.exit_call = ExitCall::has_replied;
   guest.link.send_reply(ticket, guest.memory.readable(body, size));
   return 0;
-}
-
-bool has_room_at(const std::vector<SwapNumbers>& outlets, size_t place) {
-  const OutletShares shares(limits::kOpenSwaps, outlets.size());
-  size_t borrowed = 0;
-  for (const SwapNumbers& numbers : outlets) borrowed += shares.borrowed(numbers.open());
-  return shares.has_room(outlets[place].open(), borrowed);
 }
 
 int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {

@@ -32,7 +32,8 @@ void Guest::resume() {
     link.sleep(seen, kWakeLease | kWakeFinish, Time::max());
   const Control& control = channel().control;
   for (const Control::Numbers& numbers : control.swap_numbers | std::views::take(control.outlets.load()))
-    outlets.push_back({.next = numbers.next, .oldest_open = numbers.oldest_open});
+    outlets.push_back(
+        {.next = numbers.next, .oldest_open = numbers.oldest_open, .first_own = numbers.first_own});
   memory_image_.read({0, 1}, state_page_.bytes());
   saved_state_ = state_page_;
   if (state.format == kImageFormat || is_paged(state.format)) {

@@ -26,11 +26,15 @@ std::string line_for(const vm::OwedRecord& record) {
   constexpr std::array kOutcomes{"open", "made", "refused", "answered", "in_doubt"};
   const vm::OwedNumbers& swap = record.swap;
   const std::string id = "id=" + std::to_string(swap.serial);
-  if (record.count != 0) return id + "&unlisted=" + std::to_string(record.count) + '\n';
+  if (record.count != 0) {
+    const std::string tcp = swap.key_size == 0 ? "" : "&tcp=" + escaped(record.key, swap.key_size);
+    return id + "&unlisted=" + std::to_string(record.count) + tcp + '\n';
+  }
   return id + "&outlet=" + record.outlet_name.data() + "&number=" + std::to_string(swap.number) +
          "&outcome=" + kOutcomes.at(swap.verdict) + "&key=" + escaped(record.key, swap.key_size) +
          "&value=" + escaped(record.value, swap.value_size) +
-         "&value_size=" + std::to_string(swap.value_size) + '\n';
+         "&value_size=" + std::to_string(swap.value_size) +
+         ((swap.outlet & vm::OwedRecord::kUnsafeToRepeat) != 0 ? "&fetch=no\n" : "\n");
 }
 
 // It is whole, since a debit whose credit was on another page would look like half a transfer.

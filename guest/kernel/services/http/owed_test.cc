@@ -228,6 +228,14 @@ TEST(Inherited, TheListComesWhole) {
   EXPECT_THAT(vm.console, HasSubstr("Content-Length: " + std::to_string(1024 * (line.size() + 100))));
 }
 
+TEST(Inherited, AnEntrySaysWhichConnectionItStandsFor) {
+  Caller vm({"open", "await-term", "request=GET /swaps?owed", "read", "say=done"});
+  vm.inherited = {{{.serial = 1, .key = "10.9.0.7:9000 lost"}, "", 1}};
+  vm.send_term();
+  vm.await("done");
+  EXPECT_THAT(vm.console, HasSubstr("id=1&unlisted=1&tcp=10.9.0.7%3A9000%20lost\n"));
+}
+
 TEST(Inherited, ASuccessorReadsTheListAndAcknowledgesItsStart) {
   Caller vm({"open", "await-term", "request=GET /swaps?owed", "read", "request=POST /swaps?acknowledge=x",
              "read", "request=POST /swaps?acknowledge=4", "read", "request=GET /swaps?owed", "read",
