@@ -12,7 +12,7 @@ from contextlib import nullcontext, suppress
 import pytest
 
 from harness import BUILD, wait_for
-from harness.connections import RoutedNetwork, tunnel
+from harness.connections import RoutedNetwork, ip, tunnel
 from test_files import PYTHON, console, python_root, write
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
@@ -280,3 +280,18 @@ def test_a_tunnel_whose_output_is_closed_outlives_its_host(cluster, bank, tmp_pa
                     assert connection.recv(99) == host.encode()
         finally:
             process.kill()
+
+
+def test_a_host_that_can_pass_no_packet_is_not_ready(cluster, routed):
+    def is_ready(host):
+        with suppress(TimeoutError):
+            return cluster.call("GET", "/readyz", via=[host], timeout=0).status == 200
+
+    def ready_hosts():
+        return set(filter(is_ready, cluster.hosts))
+
+    first, second, *rest = cluster.hosts
+    wait_for(lambda: ready_hosts() == set(cluster.hosts), "all to be ready")
+    ip(f"link delete keel-{first}")
+    cluster.dev("partition", second)
+    wait_for(lambda: ready_hosts() == set(rest), "two hosts to say so")

@@ -215,6 +215,7 @@ ControlBlock::Verdict ControlBlock::take_ordinary(const Segment& segment, Positi
     hold_ = Hold::aborted;  // Nobody will read them (RFC 9293, 3.6.1).
   } else if (!segment.payload.empty() || segment.has(kFin)) {
     receiver_.take(sequence, segment.payload, segment.has(kFin), user_, now);
+    has_news_ |= receiver_.finished();  // The state may wait for `note_end_read`.
   }
   follow_fins();
   return Verdict::done;

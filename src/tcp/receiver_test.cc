@@ -239,7 +239,10 @@ TEST_F(Withholding, BytesAndTheirEndAreAcknowledgedOnlyAsTheyAreRead) {
   user()->shut_down();
   user()->note_read(3);
   EXPECT_EQ(out(), Lines{"F 3 ack 4"});
+  in({.seq = 6, .ack = 4});
+  const int changes = user().changes;
   in({.flags = kFin | kAck, .seq = 6, .ack = 4});
+  EXPECT_GT(user().changes, changes);
   EXPECT_EQ(out(), Lines{". 4 ack 4"});
   user()->note_read(2);
   EXPECT_EQ(out(), Lines{". 4 ack 6"});

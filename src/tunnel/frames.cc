@@ -61,11 +61,12 @@ Result<std::optional<Frame>> FrameReader::filled(size_t count) {
 Frame to_frame(const Hello& hello) {
   Json targets = Json::array();
   for (const network::Target& target : hello.uses.targets) targets.push_back(network::to_text(target));
-  return {Kind::hello, Bytes(to_text({{"session", to_hex(hello.session)},
-                                      {"old", hello.is_old},
-                                      {"attempt", hello.attempt},
-                                      {"ports", hello.uses.ports},
-                                      {"targets", targets}}))};
+  Json object{{"session", to_hex(hello.session)},
+              {"attempt", hello.attempt},
+              {"ports", hello.uses.ports},
+              {"targets", targets}};
+  if (hello.is_old) object["old"] = true;
+  return {Kind::hello, Bytes(to_text(object))};
 }
 
 Frame to_frame(const Welcome& welcome) {

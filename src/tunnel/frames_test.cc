@@ -16,6 +16,7 @@ TEST(TunnelFrames, KeepTheirFormat) {
       R"({"attempt":2,"ports":[80],"session":"0000000000000abc","targets":["bank.example:443"]})";
   EXPECT_EQ(on_wire(to_frame(hello)), std::string("\1\x56\0\0", 4) + text);
   EXPECT_EQ(read_hello(R"({"later":1,)" + text.substr(1)).value(), hello);
+  EXPECT_TRUE(read_hello(to_frame(Hello{1, 2, hello.uses, true}).body.view())->is_old);
 
   const Welcome welcome{VmId{5}, 0x0a280007, 0xf1000001};
   EXPECT_EQ(to_frame(welcome).body.view(),

@@ -1,13 +1,16 @@
 // Health, metrics and events.
 #include <algorithm>
 #include <boost/asio/steady_timer.hpp>
+#include <random>
 
 #include "client/client.h"
 #include "host/api/deadline.h"
+#include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
 #include "host/backups.h"
 #include "host/https_services.h"
+#include "host/packet_edge.h"
 #include "host/vm_metrics.h"
 
 namespace keel::host {
@@ -32,11 +35,17 @@ std::vector<Expiry> other_certificates(const Services& services) {
 
 constexpr uint64_t kMaxEventWaitMs = 30'000;
 constexpr Duration kStoreWait = 500ms;
+constexpr size_t kHostsToAsk = 6;
+constexpr Duration kContactWait = 500ms;
+constexpr Duration kContactIsFresh = 1s;
+constexpr Duration kCutOff = 3500ms;
 constexpr Duration kEventGathering = 30ms;  // Events come in groups, which then share an answer.
 
 Result<> readiness(const Services& services, const HostReport& report) {
   if (!report.trouble.empty()) return fail(Errc::unavailable, "{}", report.trouble);
   if (report.leaving) return fail(Errc::unavailable, "shutting down");
+  if (const std::string trouble = services.edge.status().tun_trouble; !trouble.empty())
+    return fail(Errc::unavailable, "{}", trouble);
   if (!services.control.registered()) return fail(Errc::unavailable, "not yet registered in the lease store");
   return {};
 }
@@ -47,9 +56,30 @@ void health(const Services& services, const Exchange& exchange) {
                   {"time_ns", wall_clock_ns()}});
 }
 
-void ready(const Services& services, const Exchange& exchange) {
-  const Result<> verdict = readiness(services, services.node.report());
-  verdict ? health(services, exchange) : exchange.refuse(verdict.error());
+// Routers send VMs' packets to a ready host, which must pass them on to the others. VMs run on without the
+// lease store, or without many of the hosts, so neither loss alone makes every host unready.
+void check_contact(const Services& services, const Exchange& exchange, const std::shared_ptr<Time>& contact) {
+  std::vector<HostId> others = services.addresses.hosts();
+  std::erase(others, services.config.name);
+  if (others.empty() || steady_now() - *contact < kContactIsFresh) return health(services, exchange);
+  std::ranges::shuffle(others, std::minstd_rand(std::random_device()()));
+  others.resize(std::min(others.size(), kHostsToAsk));
+  const auto judge = [&services, exchange, contact,
+                      asked = others.size()](const std::map<HostId, HostReport>& answers) {
+    if (2 * answers.size() >= asked || (!answers.empty() && !services.node.report().lacks_lease_store))
+      *contact = steady_now();
+    if (steady_now() - *contact < kCutOff) return health(services, exchange);
+    exchange.refuse(fail(Errc::unavailable, "cut off from the other hosts, so it can pass no packets"));
+  };
+  services.node.survey(others, "-", kContactWait,
+                       judge);  // No VM can have this name, so the answers are small.
+}
+
+void ready(const Services& services, const Exchange& exchange, const std::shared_ptr<Time>& contact) {
+  if (const Result<> verdict = readiness(services, services.node.report()); !verdict)
+    return exchange.refuse(verdict.error());
+  services.config.tun_device.empty() ? health(services, exchange)
+                                     : check_contact(services, exchange, contact);
 }
 
 void serve_metrics(const Services& services, const Exchange& exchange, bool lease_store_ok,
@@ -135,7 +165,10 @@ void events(const Services& services, const Exchange& exchange) {
 
 void add_monitoring_routes(Router& router, const Services& services) {
   router.add({"GET", "/healthz", on_core(services, health), {}, Access::anyone});
-  router.add({"GET", "/readyz", on_core(services, ready), {}, Access::anyone});
+  const auto check = [&services, contact = std::make_shared<Time>(kLongAgo)](const Exchange& exchange) {
+    begin_on_core(services, exchange, [&services, exchange, contact] { ready(services, exchange, contact); });
+  };
+  router.add({"GET", "/readyz", check, {}, Access::anyone});
   router.add({"GET", "/metrics", on_core(services, metrics), {}, Access::viewers});
   router.add({"GET", "/v1/hosts/{host}/metrics", on_named_host(services, metrics), {}, Access::viewers});
   router.add({.method = "GET",
