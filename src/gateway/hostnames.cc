@@ -18,7 +18,7 @@ constexpr Duration kSaveAgesEvery = 1min;
 
 // A read changes nothing, so the caller may go to another host.
 tl::unexpected<Error> unread(const Error& error) {
-  return tl::unexpected(error.code == Errc::unknown ? Error{Errc::unavailable, error.message} : error);
+  return tl::unexpected<Error>(error.code == Errc::unknown ? Error{Errc::unavailable, error.message} : error);
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ namespace keel {
 
 KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
 KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
-            (8, value_size), (9, count), (10, unreported), (420, repeats), (600, was_read),
-            (720, tcp));  // 421 excused an entry from holding.
+            (8, value_size), (9, count), (10, unreported), (420, repeats), (600, was_read), (720, tcp),
+            (800, is_unsafe_to_repeat));  // 421 excused an entry from holding.
 
 namespace {
 
