@@ -25,7 +25,7 @@ keel_library(keel_host
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
     packet_edge.cc resolver.cc threaded_store.cc
     api/hostname_routes.cc front_door.cc
-    hostname_keeper.cc
+    hostname_keeper.cc api/release_terms.cc
     api/backup_routes.cc api/backup_view.cc background_pool.cc backups.cc label_keeper.cc
   DEPS
     keel_backup keel_control keel_gateway keel_host_common keel_storage keel_tunnel
