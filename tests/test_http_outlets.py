@@ -239,6 +239,7 @@ def test_the_old_holder_passes_an_outcome_on_and_may_not_stop_before(c, relay):
         waiting = pool.submit(relay.call, place)
         wait_for(lambda: place.arrivals, "the call to arrive")
         [old] = relay.calls()[0]["senders"]
+        assert "without a key" in c.get(f"/v1/hosts/{old}/ok-to-stop")["reason"]
         c.keel("vm", "move", relay.name)
         wait_for(lambda: f"these VMs: {relay.name}; see" in c.get(f"/v1/hosts/{old}/ok-to-stop")["reason"],
                  "a refusal for the call")

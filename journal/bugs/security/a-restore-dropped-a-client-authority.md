@@ -1,0 +1,13 @@
+# A restore to an earlier time dropped a hostname's client authority
+
+Found by a tester (a model).
+
+**How it showed.** A hostname got `--client-ca`, and its VM was restored from before that. A caller with no certificate was paid.
+
+**Cause.** The restore sent all of the instant's settings, with an empty authority, which overrode what the hostname would have inherited.
+
+**Fix.** The restore takes the authority, and adds the credential headers, of the VM's newest object and then of the cluster's record of the hostname.
+
+**Cost, and what is left.** TCP rules are still the instant's, since the earlier program may need them. So is the list of hostnames.
+
+**Test.** `test_a_restore_to_an_earlier_time_keeps_a_later_client_authority`.
