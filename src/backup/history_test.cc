@@ -102,7 +102,7 @@ TEST_F(Listings, ShowAReturnAfterAMarkThatHasNoGeneration) {
 }
 
 Tenure tenure(uint64_t id, int64_t began_ms, int64_t last_ms, std::optional<std::set<VmId>> knows) {
-  return {{id}, began_ms, false, last_ms, {}, Generation{id}, std::move(knows)};
+  return {{id}, began_ms, false, last_ms, {}, false, Generation{id}, std::move(knows)};
 }
 
 TEST(Namesakes, AreOrderedByWhatTheyRecordedWhateverTheClocksSaid) {
