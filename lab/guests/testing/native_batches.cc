@@ -1,6 +1,7 @@
 // Scenarios of sendmmsg.
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <thread>
 #include <vector>
 

@@ -1,6 +1,7 @@
 // Scenarios in which a file's mapping meets its locks, its reads and writes, and its times.
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "native_files.h"
