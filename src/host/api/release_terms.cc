@@ -80,7 +80,7 @@ std::string terms_to_keep(const Services& services, VmId vm) {
   for (const Exposure& exposure : exposures_of(services, vm)) {
     const Json settings = gateway::to_json(exposure.terms);
     auto group = std::ranges::find_if(groups, [&](const Group& each) { return each.settings == settings; });
-    if (group == groups.end()) group = groups.insert(group, {settings, {}});
+    if (group == groups.end()) group = groups.insert(group, Group{settings, {}});
     group->hostnames.push_back(exposure.hostname);
   }
   return to_text(groups);
