@@ -11,6 +11,7 @@ from contextlib import closing, contextmanager
 import pytest
 
 from harness import BUILD, wait_for
+from open_bugs import open_bug
 from test_apply import UNKNOWN, c, declare  # noqa: F401
 from test_calls import connect
 from test_rollout_records import rollouts
@@ -124,3 +125,21 @@ def test_a_new_files_grace_does_not_shorten_the_default(c, declare):  # noqa: F8
         c.send("teller", "count")
     c.keel("apply", file(2, grace_s=1), yes=True, watch=0)
     assert c.send("teller", "block") == "5", c.keel("vm", "logs", "teller")["console"]
+
+
+@open_bug("a host checks the rollout's record before a change, and not in the same swap", race=True)
+def test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken(c):  # noqa: F811
+    def store(*records):
+        stored = rollouts(c) | {"rollouts": records}
+        assert c.call("PUT", f"/v1/rollouts?as_of={stored['as_of']}", json.dumps(stored).encode()).status == 200
+
+    for attempt in range(10):
+        vm = f"late-{attempt}"
+        store({"state": "committed", "revision": 0, "driver": vm, "digest": "", "failure": "", "vms": [],
+               "others": [vm]})
+        with closing(connect(c, "h1")) as link:
+            link.request("PUT", f"/v1/vms/{vm}?memory_mib=16", (BUILD / "guests/settle").read_bytes(),
+                         {"Keel-Rollout": vm})
+            store()
+            existed = vm in names(c)
+            assert existed or link.getresponse().status == 409
