@@ -11,7 +11,7 @@ from test_apply import write_vms
 from test_owed_swaps import acknowledge, ask, owed
 from test_restart import REFUSED, keel
 from test_safe_to_end import BETWEEN, NOW, ON_EXIT, WAITS, WHOLE, c, root  # noqa: F401
-from test_safe_to_end import amid, check_held_for_the_debit, move, succeeds
+from test_safe_to_end import amid, check_held_for_the_debit, succeeds
 
 LATE = (*NOW, *WAITS, "--start-within", 5, "--timeout", 100)
 
@@ -20,15 +20,16 @@ def test_a_late_program_finishes_its_transfer_before_the_old_release_returns(c, 
     till = Cashier(c).create(root, *ON_EXIT, *WAITS)
     failed = till.restart(*LATE, "--env", "OPENING=finishes")
     assert failed.returncode == REFUSED and "keeps its old program" in failed.stderr
-    assert (swapped(c), owed(c, "till")["holds_program"], c.vm("till")["state"]) == (WHOLE, False, "running")
+    assert (swapped(c), owed(c, "till")["swaps"], c.vm("till")["state"]) == (WHOLE, [], "running")
 
 
 def test_a_late_program_that_is_undeclared_is_ended_only_by_an_override(c, root):  # noqa: F811
     till = Cashier(c).create(root)
     failed = till.restart(*LATE, "--env", "OPENING=finishes")
     assert failed.returncode == REFUSED and "left to run" in failed.stderr
-    move(c)
-    till.wait(lambda vm: vm["restart_waits"])
+    heir = next(host for host in c.hosts if host != c.wait_until_protected("till")["primary"])
+    c.keel("vm", "move", "till", to=heir, no_wait=True)
+    till.wait(lambda vm: vm["primary"] == heir and vm["restart_waits"])
     assert swapped(c) == ["debit"]  # Its credit would show a SIGTERM.
     assert keel(c, "vm", "restart", "till", "--back").returncode == REFUSED
     keel(c, "vm", "restart", "till", "--back", "--finish-within", 0, "--grace", 0)
@@ -47,7 +48,7 @@ def test_no_grace_and_a_reconciler_do_not_kill_a_program_that_is_safe_only_on_ex
     till = amid(c, root, "/later?3s", *WAITS, *ON_EXIT)
     succeeds(till.restart(*NOW, "--grace", 0, "--reconciles"))
     assert "killed" not in till.console()
-    assert (swapped(c), owed(c, "till")["holds_program"]) == (WHOLE, False)
+    assert (swapped(c), owed(c, "till")["swaps"]) == (WHOLE, [])
 
 
 @pytest.mark.parametrize("leave", [("--finish-within", 1), ("--kill",), ("--reconciles",)], ids=str)

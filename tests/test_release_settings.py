@@ -30,8 +30,8 @@ def program(tmp_path_factory):
 
 @pytest.fixture
 def c(start_cluster):
-    return start_cluster(hosts=3, racks=3, lease_members=1,
-                         reverse=[f"{name}=127.0.0.1:{LEDGER_PORT}" for name in LEDGERS.values()])
+    old, new = (f"{name}=127.0.0.1:{LEDGER_PORT}" for name in LEDGERS.values())
+    return start_cluster(hosts=3, racks=3, lease_members=1, reverse=old, reverse_=new)
 
 
 @pytest.fixture

@@ -28,6 +28,7 @@ def settle(cluster):
 
 def go_back(cluster):
     started(cluster, "restart", "job", *OTHER, "--kill", "--")
+    acknowledge(cluster, "job")
     keel(cluster, "vm", "restart", "job", "--back")
 
 
@@ -83,7 +84,8 @@ def test_to_repeat_a_named_restart_leaves_its_run_alone(c):  # noqa: F811
 @pytest.mark.parametrize("keys", [{"safe_to_end": "on-exit"}, {"restart": "on-failure"}, {"kind": "worker"},
                                   {"listen": ["9000"]}], ids=str)
 def test_a_first_run_needs_a_name_for_the_past_one_whatever_its_kind(c, job, keys, change):  # noqa: F811
-    assert apply(c, job(**keys)) == (1, False)
+    keel(c, "apply", job(**keys), "--watch", 0)  # It fails for a declared worker that exits.
+    assert payments(c) == 1
     acknowledge(c, "job")
     file = job(run="jan", **change)
     assert "`keel vm set VM --run jan`" in refused(c, file)

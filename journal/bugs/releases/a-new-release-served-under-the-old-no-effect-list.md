@@ -10,4 +10,6 @@
 
 **Cost.** Each changed hostname adds 1.25 s to its batch. After `--back` an operator has to loosen the settings. A stopped VM keeps the tight ones until it has started.
 
+**Wrong guesses.** The fix's first form aborted the daemon at any restart of a VM with a hostname: a pair of braces chose the overload of `insert` for a list. It was found within the hour, and every test below meets it.
+
 **Tests.** `test_a_hostname_suits_both_releases_until_the_rollout_has_ended` and the five after it in tests/test_release_settings.py.
