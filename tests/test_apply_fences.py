@@ -131,7 +131,8 @@ def test_a_new_files_grace_does_not_shorten_the_default(c, declare):  # noqa: F8
 def test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken(c):  # noqa: F811
     def store(*records):
         stored = rollouts(c) | {"rollouts": records}
-        assert c.call("PUT", f"/v1/rollouts?as_of={stored['as_of']}", json.dumps(stored).encode()).status == 200
+        target = f"/v1/rollouts?as_of={stored['as_of']}"
+        assert c.call("PUT", target, json.dumps(stored).encode()).status == 200
 
     for attempt in range(10):
         vm = f"late-{attempt}"
