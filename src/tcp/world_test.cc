@@ -54,6 +54,13 @@ TEST(World, AllFaultsTogetherChangeNoByte) {
   EXPECT_GT(run_seeds(all, seed).failovers, kSeeds);
 }
 
+TEST(World, NorDoTheyWithAPeerThatWithholdsItsAcknowledgements) {
+  static uint64_t seed = 0;
+  EXPECT_GT(
+      run_seeds({.bad_network = true, .pauses = true, .failovers = true, .by_tunnel = true}, seed).failovers,
+      kSeeds);
+}
+
 TEST(World, FailoversBreakConnectionsWhenOutputDoesNotWait) {
   int broken = 0;
   int noticed = 0;

@@ -59,6 +59,7 @@ struct Talker final : User {
       connection->note_read(count);
       reads_at = now + chance->up_to(habits.thinks);
     }
+    if (unread == 0 && connection->peer_finished()) connection->note_end_read();
     if (!blocked && now >= writes_at && put.size < habits.total) write(now, noise);
     if (put.size == habits.total) {
       connection->shut_down();
@@ -194,6 +195,7 @@ class World {
                      .send_buffer = chance_.one_of<size_t>({3000, 64 * KiB, 4 * MiB}),
                      .receive_buffer = chance_.one_of<size_t>({1000, 64 * KiB, 4 * MiB}),
                      .memory = &*side.memory};
+    side.settings.acknowledges_when_read = &side != &sides_[kGuest] && scenario_.by_tunnel;
     if (scenario_.scarce_memory) side.settings.budget = chance_.one_of<size_t>({0, 20 * KiB, 200 * KiB});
     side.machine = std::pmr::polymorphic_allocator<>(&*side.memory).new_object<Machine>(side.settings);
     side.inbound.emplace(troubles, chance_);

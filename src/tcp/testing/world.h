@@ -14,6 +14,7 @@ struct Scenario {
   bool pauses = false;
   bool scarce_memory = false;
   bool failovers = false;
+  bool by_tunnel = false;    // The guest's peer acknowledges only what its program has read.
   bool holds_output = true;  // False is the control, which must break.
 };
 
