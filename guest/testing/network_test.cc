@@ -173,6 +173,21 @@ TEST_F(GuestNetwork, OnlyAnOperatorsTunnelReachesLoopbackAndSeemsToComeFromThere
   EXPECT_EQ(socket->remote->host, INADDR_LOOPBACK);
 }
 
+TEST_F(GuestNetwork, NoTwoOpenConnectionsSeemToHaveTheSameEnds) {
+  const SocketPointer listener = listen();
+  const auto connect = [&] {
+    Socket client(AF_INET, 0);
+    EXPECT_EQ(client.connect(loopback(kPort)), 0);
+    return listener->accept();
+  };
+  const SocketPointer first = connect();
+  for (int count = 0; count < 30'000; ++count) ASSERT_NE(connect()->remote->port, first->remote->port);
+  // An operator's tunnel chooses its own port, and seems to come from loopback too.
+  peers.connect(peer, {{0xf3000001, first->remote->port}, {kOurs, kPort}}, now);
+  settle();
+  EXPECT_NE(listener->accept()->remote->port, first->remote->port);
+}
+
 TEST_F(GuestNetwork, ABurstBeyondTheBacklogIsQueuedAndLaterSynsWait) {
   const SocketPointer listener = listen(0);
   for (int count = 0; count < 300; ++count)

@@ -2,6 +2,8 @@
 
 #include <sys/ioctl.h>
 
+#include <set>
+
 #include "kernel/clocks.h"
 #include "kernel/processes.h"
 
@@ -51,6 +53,22 @@ uint16_t next_free_port() {
   static uint16_t turn = 0;
   turn = (turn + 1) % kFreePorts;
   return kFirstFreePort + turn;
+}
+
+// Servers tell their clients apart by address and port, so no other connection gets these ends while either
+// socket keeps the result. If `may_choose`, the client gets a port that is free. Null if there is none.
+std::shared_ptr<void> hold_ends(Address& client, const Address& server, bool may_choose) {
+  using Key = std::tuple<uint16_t, uint16_t, uint32_t, uint32_t, bool>;
+  static std::set<Key> held;
+  for (int tries = kFreePorts; tries > 0; --tries) {
+    if (client.port == 0) client.port = next_free_port();
+    const auto [place, is_new] =
+        held.emplace(client.port, server.port, client.host, server.host, server.ipv4);
+    if (is_new) return {&held, [place = place](void*) { held.erase(place); }};
+    if (!may_choose) break;
+    client.port = 0;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -256,7 +274,12 @@ int64_t Socket::connect(const Address& address) {
     end->any = false;
     end->ipv4 = address.ipv4;
   }
-  if (local.port == 0) local.port = next_free_port();
+  if (is_tcp() && local.host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
+    name_hold_ = other->name_hold_ = hold_ends(local, other->local, names_.empty());
+    if (!name_hold_) return -EADDRNOTAVAIL;
+  } else if (local.port == 0) {
+    local.port = next_free_port();
+  }
   if (listener.on_connection != nullptr) listener.on_connection(other);
   join(*other);
   if (listener.on_connection != nullptr) return 0;
