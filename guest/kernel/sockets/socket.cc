@@ -163,7 +163,9 @@ void Socket::note_new_option() {
 void Socket::stop_listening() {
   if (!listening()) return;
   backlog_ = 0;
-  for (const SocketPointer& never_accepted : std::exchange(waiting_, {})) {
+  while (!waiting_.empty()) {  // A new, empty queue would need memory, and this runs in the destructor.
+    const SocketPointer never_accepted = std::move(waiting_.front());
+    waiting_.pop_front();
     if (is_tcp()) {
       never_accepted->reset_connection();
     } else if (never_accepted->peer_ != nullptr) {
