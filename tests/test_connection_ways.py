@@ -23,14 +23,13 @@ BANK = (RoutedNetwork.PEER, 9000)
 BATCH = b"pay\n" * 2000
 WAYS = list(itertools.product(["close", "shutdown", "both", "linger", "abort", "exit"], ["read", "unread"]))
 
-# Each connection has a process of its own, which writes once the bank has greeted it.
+# Each connection has a thread, which writes once the bank has greeted it.
 PAYER = """
-import os, socket, struct, sys
-for way in sys.argv[2:]:
-    if os.fork() > 0:
-        continue
+import concurrent.futures, os, socket, struct, sys
+def pay(way):
     ending, greeting = way.split("-")
-    bank = socket.create_connection((sys.argv[1], 9000))
+    bank = socket.socket()
+    bank.connect((sys.argv[1], 9000))
     bank.sendall(f"{way:20}".encode())
     bank.recv(1, socket.MSG_PEEK if greeting == "unread" else 0)
     bank.sendall(b"pay\\n" * 2000)
@@ -40,10 +39,9 @@ for way in sys.argv[2:]:
         bank.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60 * (ending == "linger")))
     if ending != "exit":
         bank.close()
-    os._exit(0)
-for way in sys.argv[2:]:
-    os.wait()
-print("all have ended")
+    return bank
+banks = list(concurrent.futures.ThreadPoolExecutor(99).map(pay, sys.argv[2:]))
+os._exit(0)
 """
 
 # It greets, and counts what it reads before each connection's end.

@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** Linux sends within `write`. Keel sends at a flush some 200 µs later, and the abort dropped the buffer before that. Bytes that came after a plain close did the same.
 
-**Fix.** An abort goes on delivering, and resets the peer once that has acknowledged all. See [who owns an end](../../decisions/guests/who-owns-a-connections-end.md).
+**Fix.** An abort goes on delivering, and resets the peer once that has acknowledged all. The table of endings then showed that a `shutdown` just before such a close lost its FIN, which is now sent too. See [who owns an end](../../decisions/guests/who-owns-a-connections-end.md).
 
 **Test.** `test_each_ending_delivers_what_was_written` compares twelve endings with Linux, by address and by tunnel, with and without a failover. `Ending.AnAbortResetsOnlyOnceThePeerHasWhatWasWrittenEvenAfterAFailover` and the two tests after it have the packets.
 

@@ -168,6 +168,7 @@ void Link::pass_on_waiting() {
 bool Link::follow_program() {
   const bool has_reset = end_.take_error() != 0;
   if (has_reset || end_.peer_closed()) {
+    if (end_.has_got_end() && connection_->can_write()) connection_->shut_down();  // That came first.
     has_reset ? connection_->abort() : connection_->close();
     return false;
   }
