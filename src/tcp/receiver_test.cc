@@ -173,7 +173,7 @@ TEST_F(Receiving, StuckWritersLeaveRoomForReadersAndForSmallWriters) {
     establish(0);
     while (user()->write(stream(0, 64 * KiB)) > 0) continue;
     out();
-    EXPECT_GE(user()->status().unacknowledged, count < 6 ? 100 * KiB : 1);
+    EXPECT_GE(user()->status().unacknowledged, count < 5 ? 100 * KiB : 1);
   }
   establish();
   in({.size = 60'000});

@@ -43,8 +43,9 @@ size_t Sender::room() const {
   if (ended()) return 0;
   const size_t most =
       std::min(commons_.settings.send_buffer, std::max(first_buffer_, 2 * congestion_.window()));
-  return std::min(most - std::min(most, buffer_.size()),
-                  commons_.allowance(buffer_.size(), commons_.totals.unacknowledged));
+  const size_t of_senders =
+      commons_.totals.buffered - commons_.totals.unread;  // With their chunks' unused ends.
+  return std::min(most - std::min(most, buffer_.size()), commons_.allowance(buffer_.size(), of_senders));
 }
 
 size_t Sender::write(std::string_view bytes) {
