@@ -177,7 +177,7 @@ TEST_F(Receiving, StuckWritersLeaveRoomForReadersAndForSmallWriters) {
   }
   establish();
   in({.size = 60'000});
-  EXPECT_EQ(out(), Lines{". 1 ack 60001"});
+  EXPECT_EQ(after(5ms), Lines{". 1 ack 60001"});
   EXPECT_GE(size_t{latest.window} << 7, 60'000);
 }
 
