@@ -237,6 +237,7 @@ def test_a_caller_from_before_the_authority_is_asked_for_its_certificate(web, tm
         line.request("GET", "/")
         return read(line.getresponse())
 
+    assert web.ask().status == 200  # A host asks every caller of a hostname that it does not know yet.
     with open_line() as old:
         assert get(old).status == 200
         session = old.sock.session

@@ -14,12 +14,12 @@ WINDOW_SIZE, MOST_STREAMS, LONGEST_HEAD = 4, 3, 6
 
 
 class Line:
-    """Just enough of HTTP/2 to send requests without bodies. It gives responses' bodies no window."""
+    """Just enough of HTTP/2 to send requests without bodies. The windows never grow."""
 
-    def __init__(self, connection):
+    def __init__(self, connection, window):
         self.connection, self.input, self.last = connection, connection.makefile("rb"), -1
         connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
-        self.send(SETTINGS, 0, 0, struct.pack(">HI", WINDOW_SIZE, 0))
+        self.send(SETTINGS, 0, 0, struct.pack(">HI", WINDOW_SIZE, window))
         self.settings = dict(struct.iter_unpack(">HI", self.read()[2]))
 
     def send(self, kind, flags, stream, payload):
@@ -46,12 +46,12 @@ class Line:
 
 
 @contextmanager
-def line_to(cluster):
+def line_to(cluster, window=65535):
     tls = trusting(cluster)
     tls.set_alpn_protocols(["h2"])
     address = cluster.ip("h1")
     with tls.wrap_socket(socket.create_connection((address, PORT), 120), server_hostname=address) as opened:
-        line = Line(opened)
+        line = Line(opened, window)
         with line.input:
             yield line
 
@@ -71,7 +71,7 @@ def test_a_library_is_told_which_heads_would_cost_it_the_connection(steady_clust
 
 
 def test_a_client_that_stops_reading_loses_its_own_responses(web):  # noqa: F811
-    with line_to(web.cluster) as frozen:
+    with line_to(web.cluster, window=0) as frozen:
         count = min(600, frozen.settings[MOST_STREAMS])
         for number in range(count):
             frozen.post(web.hostname, f"/?size={MIB}", str(number % 3))

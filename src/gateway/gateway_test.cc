@@ -209,13 +209,14 @@ TEST(GatewayResponse, EndsWhereTheReplyEndsWhateverAGuestSays) {
         << reply;
 }
 
-TEST(GatewayResponse, SaysThatNoTryOfAKeyHasRunOnlyIfTheVmFoundItUnused) {
+TEST(GatewayResponse, NeverSaysThatNoTryOfAKeyHasRun) {
   const auto head = [](const tl::unexpected<Error>& error) {
     return response_for({error}, false, Ran::maybe).head;
   };
   for (const Errc code : {Errc::busy, Errc::unavailable, Errc::invalid, Errc::not_found}) {
     EXPECT_THAT(head(fail(code, "")), HasSubstr("Keel-May-Have-Run: true"));
-    EXPECT_THAT(head(fail(code, reason::kKeyUnused, "")), HasSubstr("Keel-May-Have-Run: false"));
+    EXPECT_THAT(head(fail(code, Reason{"key_unused"}, "of a primary of 0.7.0")),
+                HasSubstr("Keel-May-Have-Run: true"));
   }
   EXPECT_THAT(head(fail(Errc::busy, reason::kKeysFull, "")), HasSubstr("Keel-May-Have-Run: true"));
   EXPECT_THAT(head(fail(Errc::conflict, reason::kKeyMismatch, "")), HasSubstr("Keel-May-Have-Run: true"));
