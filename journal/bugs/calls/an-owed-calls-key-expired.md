@@ -10,4 +10,4 @@ Found by a tester (a model).
 
 **Tests.** `test_a_listed_calls_key_does_not_expire`, `test_the_list_says_which_calls_cannot_be_fetched` and `test_acknowledging_many_calls_leaves_the_present_programs_their_records`.
 
-**Cost.** A VM's book has up to 2,048 settled calls of its present program, where it had 1,024. Their responses still have 4 MiB in all.
+**Cost.** A VM's book has up to 2,048 settled calls of its present program, where it had 1,024. The older half has no responses, and costs one more record in the journal for each call.

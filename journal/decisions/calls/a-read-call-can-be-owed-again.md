@@ -16,7 +16,8 @@ A reconciler's fetch of such an entry could be sent.
 ## What the first sketch missed
 
 - Keeping the latest 1,024 settled calls is not enough. An acknowledgement settles thousands at once, so the present program's have a set of their own. And a kernel tells of a child's reads late,
-  by up to a whole ring, so that set holds 2,048.
+  by up to a whole ring, so 2,048 are kept.
+  The first version kept all of those whole, and so answered from the book where the manual and six scenarios expect the table. Now the older half *fades*: its keys move to the table as before, and a record can take its key back.
 - A program that retries a 429 three times has three entries in its ring. The first fetch reads the refusal, and the second then counts as a new try. So a refusal that a retry has replaced is not listed.
   Letting the retry inherit the earlier ids would have made one record grow with each try.
 - A repeat of a call that was read takes its old id again, so that the list has the call once.

@@ -125,8 +125,10 @@ const Call* CallBook::read_as(uint64_t debt) const {
 }
 
 std::vector<CallId> CallBook::listable() const {
-  const auto ids = std::views::values(index_.listable);
-  return {ids.begin(), ids.end()};
+  std::vector<CallId> ids;
+  for (const auto* settled : {&index_.listable, &index_.faded})
+    std::ranges::copy(*settled | std::views::reverse | std::views::values, std::back_inserter(ids));
+  return ids;
 }
 
 const Call* CallBook::unheard_of(uint64_t digest) const {
@@ -208,7 +210,8 @@ void CallBook::count(const Entry& entry, bool present) {
   index_.last_settled = std::max(index_.last_settled, call.settled);
   if (call.read_as != 0) set_entry(index_.by_read_as, call.read_as, id, present);
   auto& unlistable = call.resolved != 0 ? index_.resolved : index_.remembered;
-  set_member(call.read_as != 0 ? index_.listable : unlistable, {call.settled, id}, present);
+  auto& listable = call.key_is_programs ? index_.listable : index_.faded;
+  set_member(call.read_as != 0 ? listable : unlistable, {call.settled, id}, present);
   if (size > 0) set_member(index_.remembered_with_response, {call.settled, id}, present);
 }
 
@@ -260,7 +263,14 @@ void CallBook::trim(const Overflow& overflow) {
   const auto drop_oldest = [&](const auto& settled) {
     const Call& oldest = *find(settled.begin()->second);
     if (oldest.key_is_programs && oldest.effect != Effect::none && !overflow.keep_key(oldest)) return false;
-    erase(oldest.id);
+    if (oldest.read_as != 0 && oldest.key_is_programs) {
+      Call faded = oldest;
+      faded.key_is_programs = false;
+      faded.print.fields.clear();
+      put(std::move(faded), std::nullopt, "");
+    } else {
+      erase(oldest.id);
+    }
     return true;
   };
   const auto& remembered = index_.remembered;
@@ -270,7 +280,9 @@ void CallBook::trim(const Overflow& overflow) {
     return remembered.size() > limits::kRememberedCalls || *remembered.begin() < *listable.begin();
   };
   while (!index_.resolved.empty() && drop_oldest(index_.resolved)) continue;
-  while (listable.size() > kListableCalls && drop_oldest(listable)) continue;
+  while (listable.size() > limits::kRememberedCalls && drop_oldest(listable)) continue;
+  while (listable.size() + index_.faded.size() > kListableCalls && !index_.faded.empty())
+    drop_oldest(index_.faded);
   while (has_too_many() && drop_oldest(remembered)) continue;
   const auto is_full = [this] { return index_.response_bytes > limits::kRememberedCallBytes; };
   while (is_full() && !index_.remembered_with_response.empty())

@@ -116,7 +116,8 @@ class CallBook {
   const Call* with_key(const std::string& outlet, const std::string& key) const;
   const Call* with_debt(uint64_t debt) const;
   const Call* read_as(uint64_t debt) const;
-  std::vector<CallId> listable() const;  // Those that have a `read_as`, the oldest first.
+  std::vector<CallId> listable()
+      const;  // Those that have a `read_as`. Of two with one key, the later is first.
   bool has_refusal_for(uint64_t debt) const { return index_.refusals.contains(debt); }
   // One that may have been made, and whose outcome nobody has had or is waiting for.
   const Call* unheard_of(uint64_t digest) const;
@@ -166,10 +167,12 @@ class CallBook {
     boost::unordered_flat_map<CallId, Entry, HashOfId> entries;
     boost::unordered_flat_map<uint64_t, CallId> by_ticket, by_last_ticket, by_debt, by_read_as;
     boost::unordered_flat_map<std::pair<std::string, std::string>, CallId> by_key;
-    std::multiset<uint64_t> refusals;                                      // Their debts.
-    std::set<std::pair<uint64_t, CallId>> unheard;                         // By digest.
-    std::set<std::pair<uint64_t, CallId>> resolved, remembered, listable;  // As they settled,
-    std::set<std::pair<uint64_t, CallId>> remembered_with_response;        // and any of the three.
+    std::multiset<uint64_t> refusals;                                                      // Their debts.
+    std::set<std::pair<uint64_t, CallId>> unheard;                                         // By digest.
+    std::set<std::pair<uint64_t, CallId>> resolved, remembered, remembered_with_response;  // As they settled.
+    // Likewise, of those with a `read_as`. A faded one holds no key. It has only the text of any that has
+    // moved to the pages, so that it can take that back.
+    std::set<std::pair<uint64_t, CallId>> listable, faded;
     std::set<CallId> owed, owed_with_response, attended;
     std::map<std::string, Usage> unanswered;  // By outlet.
     std::map<std::string, size_t> doubts_by_outlet;

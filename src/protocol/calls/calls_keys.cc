@@ -121,8 +121,9 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
     first.unattended = false;
     first.consumed = true;
   }
-  // One that was never sent may have ended before the pages had shown that its key is free.
-  const bool key_is_free = first.status != 0 || first.effect != Effect::none;
+  // One that was never sent may have ended before the pages had shown that its key is free, and one that has
+  // faded may have had a successor since.
+  const bool key_is_free = first.effect != Effect::none || (first.status != 0 && !first.print.fields.empty());
   give_up_key(std::move(first), call);
   note_request(call, news.serial);
   add(std::move(call), std::move(news.request), key_is_free);

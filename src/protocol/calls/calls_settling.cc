@@ -17,13 +17,18 @@ bool is_worth_keeping(const Call& call) {
   return call.key_is_programs && (call.effect != Effect::none || call.is_in_redirect());
 }
 
+bool can_take_key_back(const Call& call, const CallBook& book) {
+  return call.read_as != 0 && !call.key.empty() && book.with_key(call.outlet, call.key) == nullptr;
+}
+
 }  // namespace
 
 std::optional<CallOutcome> Calls::outcome_of(uint64_t debt) const {
   const Call* call = book_.with_debt(debt);
   if (call == nullptr) call = book_.read_as(debt);
   if (call == nullptr) return std::nullopt;
-  CallOutcome outcome{call->id, SwapVerdict::open, call->status, call->key_is_programs, call->is_superseded};
+  CallOutcome outcome{call->id, SwapVerdict::open, call->status,
+                      call->key_is_programs || can_take_key_back(*call, book_), call->is_superseded};
   if (call->stage == CallStage::in_doubt) {
     outcome.verdict = SwapVerdict::in_doubt;
   } else if (call->is_superseded) {
@@ -64,6 +69,7 @@ void Calls::file_answered(Call call, std::optional<std::string> response) {
     if (!is_worth_keeping(call)) return book_.erase(call.id);
     // A retry makes it owed again, and the key's lifetime counts from the last time that it was.
     if (call.debt != 0 || call.key_expiry == 0s) call.key_expiry = pages_->expiry_from_now(call);
+    if (!call.key_is_programs) call.key.clear();
     call.ticket = call.debt = call.paged_bytes = 0;
     call.unattended = call.was_read = false;
     call.consumed = true;
@@ -97,12 +103,13 @@ void Calls::follow_debts() {
     const uint64_t debt = book_.find(id)->read_as;
     if (debts_.may_come_to_name(debt)) continue;
     Call call = *book_.find(id);
-    call.read_as = 0;
     if (debts_.names(debt)) {
+      call.key_is_programs = call.key_is_programs || can_take_key_back(call, book_);
       call.debt = debt;
       call.consumed = false;
       call.was_read = true;
     }
+    call.read_as = 0;
     call.debt != 0 || is_worth_keeping(call) ? book_.put(std::move(call)) : book_.erase(id);
   }
   std::vector<CallId> paid;
