@@ -10,6 +10,7 @@ const codes = http2.constants;
 const note = (fields) => fs.writeSync(1, JSON.stringify(fields) + "\n");
 const arrivals = new Map();
 const held = [];
+let wantsHttp1 = false;
 
 function pay(request, response, body) {
   response.writeHead(201, {"x-quoted": request.headers.authorization, "set-cookie": ["a=1", "b=2"]});
@@ -25,6 +26,11 @@ const steps = {
   refuse: (request) => request.stream.close(codes.NGHTTP2_REFUSED_STREAM),
   cancel: (request) => request.stream.close(codes.NGHTTP2_CANCEL),
   http1: (request) => request.stream.close(codes.NGHTTP2_HTTP_1_1_REQUIRED),
+  only_http1(...call) {
+    wantsHttp1 = true;
+    pay(...call);
+  },
+  decline: (request, response) => response.writeHead(402).end(),
   // Node takes a last id of 0 for "the latest", so these two need an earlier stream on their connection.
   goaway_before: (request) => request.stream.session.goaway(codes.NGHTTP2_NO_ERROR, request.stream.id - 2),
   goaway_after(request) {
@@ -46,6 +52,7 @@ const server = http2.createSecureServer({
   allowHTTP1: true,
   settings: {maxConcurrentStreams: Number(mostStreams)},
 }, (request, response) => {
+  if (request.url === "*") return wantsHttp1 ? steps.http1(request) : response.end();
   const url = new URL(request.url, "https://bank");
   const earlier = arrivals.get(url.pathname) ?? 0;
   arrivals.set(url.pathname, earlier + 1);
@@ -59,7 +66,7 @@ const server = http2.createSecureServer({
   request.on("end", () => {
     note({...seen, event: "arrival"});
     if (url.searchParams.has("last")) server.on("connection", (socket) => socket.destroy());
-    steps[step](request, response, Buffer.concat(pieces));
+    steps[wantsHttp1 && request.httpVersion === "2.0" ? "http1" : step](request, response, Buffer.concat(pieces));
   });
 });
 server.on("sessionError", () => {});

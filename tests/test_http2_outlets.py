@@ -89,6 +89,13 @@ def test_a_service_that_asks_for_http_1_1_gets_it_from_then_on(bank):
     assert len({seen["key"] for seen in bank.arrivals(first)}) == 1
 
 
+def test_no_payment_is_the_first_to_learn_that_a_service_takes_only_http_1_1(bank):
+    assert bank.relay.call(bank.place("only_http1", "plain")).verdict == (201,)
+    place = bank.place("decline")
+    assert bank.relay.call(place).verdict == (402,)
+    assert [seen["version"] for seen in bank.arrivals(place)] == ["1.1"]
+
+
 def test_no_call_waits_for_a_stream(bank):
     """One that the library held back could leave after its permit had run out."""
     count = 2 * MOST_STREAMS + 4

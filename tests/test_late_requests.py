@@ -1,11 +1,12 @@
 """A request that is held up on its way must not arrive after its key has expired."""
 
-import json
+import itertools
 import socket
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -34,27 +35,23 @@ class SlowPath:
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self):
-        is_first = True
-        while True:
-            host, bank = self.listener.accept()[0], socket.create_connection(self.bank)
-            for ends in ((host, bank, is_first), (bank, host, False)):
-                threading.Thread(target=self.carry, args=ends, daemon=True).start()
-            is_first = False
+        with suppress(OSError):  # The bank has gone.
+            for number in itertools.count():
+                host, bank = self.listener.accept()[0], socket.create_connection(self.bank)
+                for ends in ((host, bank, number == 0), (bank, host, False)):
+                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
 
     def carry(self, source, sink, stalls):
         carried = 0
-        try:
+        with suppress(OSError):
             while piece := source.recv(4096):
                 sink.sendall(piece)
                 carried += len(piece)
                 if stalls and carried > 20000:
                     self.stalled.set()
                     self.mended.wait()
-        except OSError:
-            pass
-        finally:
-            if stalls:
-                self.ended.set()
+        if stalls:
+            self.ended.set()
 
 
 @pytest.fixture(params=["false", "true"], ids=["http1", "http2"])
@@ -79,8 +76,7 @@ def stage(request, cluster, program, tmp_path):
 def test_a_stalled_upload_never_ends_after_its_key(cluster, stage, is_frozen):
     primary = cluster.wait_until_protected(stage.relay.name)["primary"]
     place = stage.bank.place()
-    request = f"POST /swaps{place} HTTP/1.1\r\nContent-Length: {SIZE}\r\n\r\n" + "x" * SIZE
-    stage.relay.json(json.dumps({"raw": True, "body": request}).encode())
+    call = ThreadPoolExecutor(1).submit(stage.relay.call, place, body="x", repeat=SIZE)
     assert stage.path.stalled.wait(60)
     if is_frozen:
         cluster.dev("pause", primary)
@@ -91,6 +87,7 @@ def test_a_stalled_upload_never_ends_after_its_key(cluster, stage, is_frozen):
     stage.path.mended.set()
     wait_for(lambda: stage.path.ended.is_set() or len(stage.bank.arrivals(place)) > in_time,
              "the stalled attempt to end")
+    wait([call])  # It may be paid by a resend, or end in doubt.
     assert len(stage.bank.arrivals(place)) == in_time
 
 

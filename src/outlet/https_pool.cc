@@ -48,15 +48,19 @@ void HttpsPool::turn_back(const std::string& why) {
   for (; waiting_.size() > dials_.size(); waiting_.pop_back()) waiting_.back().done({Delivery::unsent, why});
 }
 
+// Some servers end each handshake that offers a ticket, as OpenSSL does by default if it wants a certificate.
+// So such a dial is repeated without one, unless it has used up its time.
 void HttpsPool::dial() {
   const Address& address = service_->config.address;
   const auto place = dials_.emplace(dials_.end());
+  const Time hasty_until = ticket_ ? steady_now() + TlsDial::kDeadline : kLongAgo;
   place->emplace(executor_, service_->tls, address, source_,
                  TlsClient{.server = address.host, .ticket = ticket_},
-                 [this, place](Result<std::unique_ptr<TlsStream>> stream) {
+                 [this, place, hasty_until](Result<std::unique_ptr<TlsStream>> stream) {
                    dials_.erase(place);
-                   if (!stream) ticket_ = nullptr;  // The service may fail only those that resume.
-                   stream ? adopt(std::move(*stream)) : turn_back(stream.error().message);
+                   if (stream) return adopt(std::move(*stream));
+                   ticket_ = nullptr;
+                   steady_now() < hasty_until ? dispatch() : turn_back(stream.error().message);
                  });
 }
 

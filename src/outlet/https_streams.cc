@@ -45,7 +45,8 @@ HttpsStreams::HttpsStreams(Executor executor, std::shared_ptr<const HttpsService
       most_connections_(most_connections),
       fall_back_(std::move(fall_back)),
       is_off_(!service_->config.http2 || service_->config.terms.key_header.empty() ||
-              service_->config.idle == 0s) {}
+              service_->config.idle == 0s),
+      probe_timer_(executor_) {}
 
 // A call that was made before its outlet had keys has none.
 bool HttpsStreams::takes(const CallRequest& request) const {
@@ -67,11 +68,16 @@ void HttpsStreams::send(HttpsErrand errand) {
 void HttpsStreams::dispatch() {
   if (waiting_.empty()) return;
   if (is_off_) return fall_back_(std::exchange(waiting_, {}), nullptr);
+  if (probe_ == Probe::flying) return;
   bool is_opening = dial_.has_value();
   for (auto& [id, connection] : connections_) {
     is_opening = is_opening || connection.client.state() == State::opening;
     if (!waiting_.empty()) connection.client.check_socket();
-    while (!waiting_.empty() && connection.client.free_streams() > 0) transmit(id, connection);
+    while (!waiting_.empty() && connection.client.free_streams() > 0) {
+      const CallRequest& next = waiting_.front().request;
+      if (probe_ == Probe::due && !next.method.empty() && !next.only_reads()) return probe(connection);
+      transmit(id, connection);
+    }
   }
   if (waiting_.empty() || is_opening) return;
   connections_.size() < most_connections_
@@ -79,19 +85,40 @@ void HttpsStreams::dispatch() {
       : turn_back(fmt::format("this host has {} calls open there", flights_.size()));
 }
 
+// A payment that met HTTP_1_1_REQUIRED would be unknown, and no refusal of its resend would count. So the
+// server first gets a request that names no resource. Any end of that will do, and so will silence.
+void HttpsStreams::probe(Connection& connection) {
+  const auto go_on = [this](Duration delay) {
+    probe_timer_.after(delay, [this] {
+      probe_ = Probe::done;
+      for (auto next = connections_.begin(); next != connections_.end();) review(next++->first);
+      dispatch();
+    });
+  };
+  probe_ = Probe::flying;
+  go_on(kPingPatience);
+  connection.idle_timer.cancel();
+  connection.is_resting = false;
+  connection.client.send({{":method", "OPTIONS"},
+                          {":scheme", "https"},
+                          {":authority", service_->config.authority},
+                          {":path", "*"}},
+                         {}, lifetime_.guard([go_on](const Http2Outcome&) { go_on({}); }));
+}
+
 void HttpsStreams::dial() {
   const Address& address = service_->config.address;
   dial_.emplace(executor_, service_->tls, address, source_,
                 TlsClient{.server = address.host, .prefers_http2 = true, .ticket = ticket_},
-                std::bind_front(&HttpsStreams::dialled, this));
+                std::bind_front(&HttpsStreams::dialled, this, steady_now() + TlsDial::kDeadline));
 }
 
-void HttpsStreams::dialled(Result<std::unique_ptr<TlsStream>> stream) {
+// As in HttpsPool::dial.
+void HttpsStreams::dialled(Time hasty_until, Result<std::unique_ptr<TlsStream>> stream) {
   dial_.reset();
-  if (!stream) {
-    ticket_ = nullptr;  // The service may fail only those that resume.
-    return turn_back(stream.error().message);
-  }
+  if (!stream)
+    return std::exchange(ticket_, nullptr) && steady_now() < hasty_until ? dispatch()
+                                                                         : turn_back(stream.error().message);
   service_->prepare((*stream)->socket());
   if (!(*stream)->speaks_http2()) {
     is_off_ = true;
@@ -127,7 +154,7 @@ void HttpsStreams::review(uint64_t id) {
     return dispatch();
   }
   dispatch();
-  if (connection.flights > 0 || client.state() == State::opening) return;
+  if (connection.flights > 0 || client.state() == State::opening || probe_ == Probe::flying) return;
   if (client.state() == State::closing) return void(connections_.erase(found));
   if (!std::exchange(connection.is_resting, true))
     connection.idle_timer.after(std::max(service_->config.idle, kLeastIdle),

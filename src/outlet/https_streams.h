@@ -56,9 +56,12 @@ class HttpsStreams {
     std::optional<Attempt> overdue;
   };
 
+  enum class Probe : uint8_t { due, flying, done };
+
   void dispatch();
+  void probe(Connection& connection);
   void dial();
-  void dialled(Result<std::unique_ptr<TlsStream>> stream);
+  void dialled(Time hasty_until, Result<std::unique_ptr<TlsStream>> stream);
   void turn_back(const std::string& why);
   void review(uint64_t id);
   void transmit(uint64_t id, Connection& connection);
@@ -74,6 +77,8 @@ class HttpsStreams {
   const size_t most_connections_;
   const FallBack fall_back_;
   bool is_off_;
+  Probe probe_ = Probe::due;
+  Timer probe_timer_;
   TlsTicket ticket_;
   std::deque<HttpsErrand> waiting_;  // Only while a connection is being opened.
   std::optional<TlsDial> dial_;

@@ -6,6 +6,6 @@ Found by a tester (a model).
 
 **Cause.** Only the client for swaps put such an address last.
 
-**Fix.** After 502, 503 or 504, an outlet whose URL has a name does so too, and closes its connections that are idle. A failed handshake also drops the session ticket.
+**Fix.** After 502, 503 or 504, an outlet whose URL has a name does so too, and closes its connections that are idle.
 
 **Tests.** `HttpsPool.LeavesAnAddressThatAnswers503`.

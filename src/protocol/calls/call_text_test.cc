@@ -34,11 +34,12 @@ TEST(CallText, AGuestCannotChooseTheFramingOrAddALine) {
     EXPECT_FALSE(parse_call(text)) << text;
 }
 
-TEST(CallText, AProgramsKeyIsInTheOutletsHeaderOrElseTheUsualOne) {
+TEST(CallText, AProgramHasOneKeyInTheOutletsHeaderOrTheUsualOne) {
   const auto key = [](const std::string& fields, const std::string& header) {
     return key_in(parse_call("POST /\n" + fields + "\n").value(), header).value_or("refused");
   };
-  EXPECT_EQ(key("idempotency-key:a\nx-id:b\n", "X-Id"), "b");
+  EXPECT_EQ(key("idempotency-key:a\nx-id:b\n", "X-Id"), "refused");
+  EXPECT_EQ(key("idempotency-key:b\nx-id:b\n", "X-Id"), "b");
   EXPECT_EQ(key("idempotency-key:a\nx-id:\n", "X-Id"), "a");
   EXPECT_EQ(key("x-id:b\n", ""), "");
   EXPECT_EQ(key("X-Id:a\nX-Id:b\n", "X-Id"), "refused");
