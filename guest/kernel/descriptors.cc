@@ -45,6 +45,8 @@ int64_t sys_close(int number) {
 
 int64_t sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || (flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) != 0) return -EINVAL;
+  if ((flags & CLOSE_RANGE_UNSHARE) != 0 && current_process().thread_count > 1)
+    return refuse("CLOSE_RANGE_UNSHARE beside other threads", EINVAL);
   for (size_t number = first; number <= last && number < table().size(); ++number) {
     table()[number].close_on_exec = true;
     if ((flags & CLOSE_RANGE_CLOEXEC) == 0) put(number, nullptr, 0);

@@ -45,8 +45,11 @@ class Epoll final : public File {
     while (count < most && !ready_.empty()) {
       Item& item = ready_.front();
       ready_.pop_front();
-      const uint32_t events = item.events();
-      if (events == 0) continue;
+      const uint32_t events = item.callers_events();
+      if (events == 0) {
+        if (item.events() != 0) again.push_back(item);  // It waits for another thread.
+        continue;
+      }
       out[count++].write({events, item.event.data});
       item.armed = (item.event.events & EPOLLONESHOT) == 0;
       if (item.armed && (item.event.events & EPOLLET) == 0) again.push_back(item);
@@ -57,6 +60,11 @@ class Epoll final : public File {
 
   std::optional<uint32_t> events() const override {
     return std::ranges::any_of(ready_, [](const Item& item) { return item.events() != 0; }) ? POLLIN : 0;
+  }
+
+  std::optional<uint32_t> callers_events() const override {
+    return std::ranges::any_of(ready_, [](const Item& item) { return item.callers_events() != 0; }) ? POLLIN
+                                                                                                    : 0;
   }
 
  private:
@@ -70,9 +78,10 @@ class Epoll final : public File {
     Watch changes;
     Watch closing;
 
-    uint32_t events() const {
-      if (file == nullptr || !armed) return 0;
-      return events_among(*file, event.events);
+    bool is_live() const { return file != nullptr && armed; }
+    uint32_t events() const { return is_live() ? events_among(file->events(), event.events) : 0; }
+    uint32_t callers_events() const {
+      return is_live() ? events_among(file->callers_events(), event.events) : 0;
     }
   };
   using Items = boost::intrusive::list<Item, SizeNotKept>;

@@ -41,6 +41,8 @@ class File {
 
   // The bits of poll that are true now. Nothing for a file that is always ready, which epoll refuses.
   virtual std::optional<uint32_t> events() const { return std::nullopt; }
+  // Those of them that are for the thread whose call is being served.
+  virtual std::optional<uint32_t> callers_events() const { return events(); }
   // How long a read or a write may block, in nanoseconds; negative for ever.
   virtual int64_t timeout(bool /*writing*/) const { return -1; }
 
@@ -88,8 +90,8 @@ struct DescriptorTable {
   size_t all_used_below = 0;
 };
 
-// The events that poll reports of a file when it is asked for these.
-uint32_t events_among(const File& file, uint32_t asked);
+// What poll reports of a file's events when it is asked for these.
+uint32_t events_among(std::optional<uint32_t> of_file, uint32_t asked);
 
 inline constexpr size_t kLargestMessage = 65'507;  // As for UDP.
 inline constexpr int kMostDescriptors = 65'536;

@@ -116,12 +116,14 @@ const Calls kCalls{{SYS_futex, handler<sys_futex>},
 void abandon_robust_futexes(const Thread& thread) try {
   if (thread.robust_list == 0) return;
   const auto [first, offset, pending] = User<std::array<uint64_t, 3>>{thread.robust_list}.read();
-  const auto abandon = [&thread, offset = offset](uint64_t link) {
+  const auto abandon = [&thread, offset = offset, pending = pending](uint64_t link) {
     const User<uint32_t> word{(link & ~uint64_t{1}) + offset};
     const uint32_t value = word.read();
-    if (std::cmp_not_equal(value & FUTEX_TID_MASK, thread.id)) return;
-    word.write((value & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
-    if (!all_are_ending) wake_futex(word.address);
+    const bool is_owner = std::cmp_equal(value & FUTEX_TID_MASK, thread.id);
+    // The thread may have been woken to take a free mutex, or have freed one and not yet woken anybody.
+    const bool owes_wake = link == pending && (value & FUTEX_TID_MASK) == 0;
+    if (is_owner) word.write((value & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
+    if ((is_owner || owes_wake) && !all_are_ending) wake_futex(word.address);
   };
   uint64_t link = first;
   for (int count = 0; link != thread.robust_list && count < ROBUST_LIST_LIMIT; ++count)

@@ -45,5 +45,17 @@ TEST_P(AsOnLinux, NoLockIsLeftBehindAClosedDescriptor) {
   EXPECT_EQ(run_in_vm("lock-of-closed", 0).console, fmt::format("waiter = {}\nnext = 0\ndone\n", -EBADF));
 }
 
+TEST_P(AsOnLinux, SelectLooksNoFurtherThanTheDescriptors) {
+  EXPECT_EQ(expect_as_on_linux("select-by-limit"), 0);
+}
+
+TEST_P(AsOnLinux, FlagsThatCannotBeObeyedAreRefusedAndNamed) {
+  const std::string console = run_in_vm("unobeyed-flags", 0).console;
+  EXPECT_THAT(console, testing::HasSubstr("refused CLOSE_RANGE_UNSHARE"));
+  EXPECT_THAT(console, testing::HasSubstr("refused clone3 with a chosen id"));
+  EXPECT_EQ(std::regex_replace(console, std::regex("keel: refused.*\n"), ""),
+            fmt::format("unshared = {0}\nstill open = 0\nchosen = {0}\ndone\n", -EINVAL));
+}
+
 }  // namespace
 }  // namespace keel::vm

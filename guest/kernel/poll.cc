@@ -1,10 +1,13 @@
 // poll and select.
 #include <sys/select.h>
 
+#include <bit>
+
 #include "kernel/calls.h"
 #include "kernel/clocks.h"
 #include "kernel/file.h"
 #include "kernel/process.h"
+#include "kernel/processes.h"
 #include "kernel/signals.h"
 
 namespace keel::kernel {
@@ -15,7 +18,9 @@ int64_t poll_files(std::span<pollfd> entries, int64_t deadline) {
   int64_t ready = 0;
   for (pollfd& entry : entries) {
     const FilePointer file = find_file(entry.fd);
-    const uint32_t events = file ? events_among(*file, entry.events) : entry.fd < 0 ? 0 : POLLNVAL;
+    const uint32_t events = file           ? events_among(file->callers_events(), entry.events)
+                            : entry.fd < 0 ? 0
+                                           : POLLNVAL;
     entry.revents = static_cast<int16_t>(events);
     ready += events != 0 ? 1 : 0;
   }
@@ -57,7 +62,9 @@ int64_t select_until(int count, std::array<User<uint64_t>, 3> sets, int64_t dead
   constexpr std::array<int16_t, 3> kAsked{POLLIN, POLLOUT, POLLPRI};
   constexpr std::array<int16_t, 3> kCounted{POLLIN | POLLHUP | POLLERR, POLLOUT | POLLERR, POLLPRI};
   if (count < 0) return -EINVAL;
-  count = std::min(count, kMostDescriptors);
+  // Programs pass their limit with sets that are far smaller, since Linux looks no further than its table.
+  const size_t table = std::bit_ceil(std::max<size_t>(current_process().descriptors.entries.size(), 64));
+  count = std::min(count, static_cast<int>(table));
   const int words = (count + 63) / 64;
   const auto check = [&](bool answering) {
     int64_t ready = 0;
@@ -69,7 +76,8 @@ int64_t select_until(int count, std::array<User<uint64_t>, 3> sets, int64_t dead
           if (descriptor >= count) break;
           const FilePointer file = find_file(descriptor);
           if (!file) throw Failure{EBADF};
-          if ((events_among(*file, kAsked[kind]) & kCounted[kind]) != 0) answer |= rest & -rest;
+          if ((events_among(file->callers_events(), kAsked[kind]) & kCounted[kind]) != 0)
+            answer |= rest & -rest;
           if (!answering) wake_on(file->changed);
         }
         if (answering) sets[kind][word].write(answer);
@@ -107,8 +115,8 @@ const Calls kCalls{
 
 }  // namespace
 
-uint32_t events_among(const File& file, uint32_t asked) {
-  uint32_t events = file.events().value_or(POLLIN | POLLOUT);
+uint32_t events_among(std::optional<uint32_t> of_file, uint32_t asked) {
+  uint32_t events = of_file.value_or(POLLIN | POLLOUT);
   events |= ((events & POLLIN) != 0 ? POLLRDNORM : 0) | ((events & POLLOUT) != 0 ? POLLWRNORM : 0);
   return events & (asked | POLLHUP | POLLERR);
 }

@@ -356,16 +356,21 @@ class SignalFile final : public File {
   std::optional<uint32_t> events() const override {
     const auto has_one = [this](const auto& entry) {
       Thread& thread = *entry.second;
-      if (!find_pending(thread, wanted) || !thread.process->descriptors.has(this)) return false;
-      if (find_pending(thread, wanted & set_of(SIGTERM))) tell_of(set_of(SIGTERM), *thread.process);
-      return true;
+      return find_pending(thread, wanted) && thread.process->descriptors.has(this) && shows_to(thread);
     };
     return std::ranges::any_of(all_threads(), has_one) ? POLLIN : 0;
   }
 
+  std::optional<uint32_t> callers_events() const override { return shows_to(current_thread()) ? POLLIN : 0; }
+
   SignalSet wanted = 0;
 
  private:
+  bool shows_to(Thread& thread) const {
+    if (find_pending(thread, wanted & set_of(SIGTERM))) tell_of(set_of(SIGTERM), *thread.process);
+    return static_cast<bool>(find_pending(thread, wanted));
+  }
+
   Watch arrivals_;
 };
 

@@ -20,5 +20,13 @@ TEST_P(Signals, ATimerLosesNeitherItsSignalNorAPeriod) { EXPECT_EQ(expect_as_on_
 
 TEST_P(Signals, ASignalFileSaysHowAChildEnded) { EXPECT_EQ(expect_as_on_linux("childs-signal"), 0); }
 
+TEST_P(Signals, ASignalFileShowsOnlyTheCallersSignals) { EXPECT_EQ(expect_as_on_linux("workers-signal"), 0); }
+
+TEST_P(Signals, AKilledWorkerPassesOnItsWakeForAMutex) {
+  EXPECT_EQ(run_in_vm("killed-at-mutex", 0).console, "done\n");
+}
+
+TEST_P(Signals, UnreadTimersLeaveTimeForTheProgram) { EXPECT_EQ(expect_as_on_linux("unread-timers"), 0); }
+
 }  // namespace
 }  // namespace keel::vm

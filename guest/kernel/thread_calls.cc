@@ -94,6 +94,7 @@ int64_t sys_clone3(uint64_t address, size_t size) {
   if (size < CLONE_ARGS_SIZE_VER0) return -EINVAL;
   clone_args given{};
   readable(address, std::min(size, sizeof given)).copy(reinterpret_cast<char*>(&given), sizeof given);
+  if (given.set_tid_size != 0) return refuse("clone3 with a chosen id", EINVAL);
   return sys_clone(given.flags | (given.exit_signal & CSIGNAL), given.stack + given.stack_size,
                    {given.parent_tid}, {given.child_tid}, given.tls);
 }

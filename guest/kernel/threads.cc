@@ -26,6 +26,7 @@ boost::intrusive::list<Thread, SizeNotKept> ready;
 Thread* current = nullptr;
 int last_id = 0;
 int64_t turn_ends = 0;
+int64_t timers_rest_until = 0;
 
 uint8_t kernel_wants = vm::kNoInput;
 void (*input_watcher)() = nullptr;
@@ -47,7 +48,16 @@ void on_input() {
 
 int64_t next_timer() {
   const int64_t deadline = Timer::next_deadline();
-  return deadline == kNever ? kNever : deadline + kTimerSlack;
+  return deadline == kNever ? kNever : std::max(deadline + kTimerSlack, timers_rest_until);
+}
+
+// Timers can fall due faster than they are served, so the threads then get as long as those took, up to a
+// turn.
+void run_timers(int64_t time) {
+  if (time < std::max(Timer::next_deadline(), timers_rest_until)) return;
+  Timer::run_due(time);
+  const int64_t after = now();
+  timers_rest_until = after + std::min(after - time, kTurn);
 }
 
 void stop_watching(Thread& thread) {
@@ -142,7 +152,7 @@ void give_turn(Thread& thread) {
     thread.cpu_time += time - before;
     thread.process->cpu_time += time - before;
     goes_on = goes_on && (!thread.in_call || try_call(thread));
-    if (goes_on) Timer::run_due(time);
+    if (goes_on) run_timers(time);
   }
   if (thread.state == Thread::State::exited) remove_thread(thread);
 }
@@ -207,7 +217,7 @@ bool has_ready_thread() { return !ready.empty() || current->state == Thread::Sta
 
 void run_threads() {
   for (;;) {
-    Timer::run_due(now());
+    run_timers(now());
     if (ready.empty()) before_idling();
     if (!ready.empty()) {
       Thread& next = ready.front();

@@ -44,6 +44,17 @@ char* map(void* at, size_t size, int protection, int flags, int file) {
   return static_cast<char*>(mmap(at, size, protection, flags, file, 0));
 }
 
+// One that has a connection to give, whose other end is open too.
+int make_listener() {
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr address{};
+  socklen_t size = sizeof address;
+  listen(listener, 1);
+  getsockname(listener, &address, &size);
+  connect(socket(AF_INET, SOCK_STREAM, 0), &address, size);
+  return listener;
+}
+
 // Files with many extents, one of which is mapped and locked.
 struct Site {
   Site() {
@@ -104,6 +115,7 @@ struct Site {
   const int removed = open("/site/removed", O_CREAT | O_RDWR, 0600);
   const int sparse = open("/site/sparse", O_CREAT | O_RDWR, 0600);
   const int unbound = socket(AF_UNIX, SOCK_STREAM, 0);
+  const int listener = make_listener();
   char* bytes = nullptr;
   char* extra = nullptr;
 };
@@ -130,6 +142,7 @@ const std::vector<Call> kCalls{
     [](Site&) -> int64_t { return rename("/site/sparse", "/site/other"); },
     [](Site& s) -> int64_t { return close(s.other), unlink("/site/other"); },
     [](Site& s) -> int64_t { return close(s.removed); },
+    [](Site& s) -> int64_t { return close(s.listener); },
     [](Site& s) -> int64_t { return fchmod(s.other, 0400); },
     [](Site& s) -> int64_t { return flock(s.other, LOCK_EX); },
     [](Site& s) -> int64_t { return munmap(s.bytes + 14 * kPage, kPage); },
