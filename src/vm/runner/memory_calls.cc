@@ -9,8 +9,9 @@ namespace {
 
 constexpr uint32_t kReadWrite = kMapped | PROT_READ | PROT_WRITE;
 constexpr PageRun kFirst2GiB{0, page_of(2 * GiB)};
-constexpr uint64_t kLinuxsAddresses = uint64_t{1} << 47;
-constexpr uint64_t kProtSem = 8;  // Linux accepts and ignores it.
+constexpr uint64_t kLinuxsAddresses = (uint64_t{1} << 47) - kPageSize;
+constexpr uint32_t kRoomToMove = 16;  // Regions, so that the table is not full after a frame has moved.
+constexpr uint64_t kProtSem = 8;      // Linux accepts and ignores it.
 
 bool aligned(uint64_t address) { return address % kPageSize == 0; }
 
@@ -117,9 +118,38 @@ bool MemoryCalls::may_replace(PageRun run) const {
          (space_.direct().contains(run) || space_.sparse().contains(run));
 }
 
-std::optional<PageRun> MemoryCalls::find_place(uint32_t count, bool sparse) const {
-  return space_.find_free(sparse ? PageRun{space_.sparse().first, kEndOfReservations} : space_.direct(),
-                          count);
+// Moves the lowest lent frame among these direct pages to the highest free one, unless that is below `floor`
+// or no higher. Each move is whole at a cut, so a call that is made again goes on from there.
+bool MemoryCalls::raise_frame(PageRun among, uint32_t floor) {
+  scheduler_.yield();
+  std::optional<uint32_t> lowest;
+  space_.for_each(among, [&](Region region) {
+    const uint32_t page = region.pages.first;
+    if (!lowest && region.kind == kWithheld && space_.place_of(page) != page) lowest = page;
+  });
+  if (!lowest || !space_.has_room(kRoomToMove) || !space_.has_frames(guest_.reserved_frames() + 1) ||
+      !space_.has_frames(1, {0, std::max(*lowest, floor)}))
+    return false;
+  const PageRun pages = space_.frame_around(space_.place_of(*lowest));
+  std::string content;
+  {
+    const Memory::Unlocked unlocked(memory_, pages);
+    content = memory_.readable(address_of(pages.first), pages.bytes());
+  }
+  memory_.free_frame(pages.first);
+  const Memory::Unlocked unlocked(memory_, pages);
+  content.copy(memory_.writable(address_of(pages.first), pages.bytes()), pages.bytes());
+  return true;
+}
+
+// Frames lie wherever there was room when they were lent, and may cut the free memory into pieces.
+std::optional<PageRun> MemoryCalls::find_place(uint32_t count, bool sparse) {
+  if (sparse) return space_.find_free({space_.sparse().first, kEndOfReservations}, count);
+  const bool could_fit = count + guest_.reserved_frames() * space_.frame_size() <= space_.free_pages();
+  for (;;) {
+    const auto place = space_.find_free(space_.direct(), count);
+    if (place || !could_fit || !raise_frame(space_.direct(), 0)) return place;
+  }
 }
 
 int64_t MemoryCalls::brk(uint64_t end, uint64_t heap_start, uint64_t& heap_end) {
@@ -164,7 +194,9 @@ int64_t MemoryCalls::mmap(uint64_t address, uint64_t size, uint64_t protection, 
       (guest_.state.has_processes == 0 && guest_.state.heap_end == guest_.state.heap_start);
   std::optional<PageRun> run;
   if (fixed) {
-    if (!may_replace(asked)) return -ENOMEM;
+    while (!may_replace(asked)) {
+      if (!space_.direct().contains(asked) || !raise_frame(asked, asked.end)) return -ENOMEM;
+    }
     if ((flags & MAP_FIXED_NOREPLACE) != 0 && !space_.all_free(asked)) return -EEXIST;
     run = asked;
   } else if (space_.all_free(asked) && asked.end <= kEndOfReservations) {
@@ -180,10 +212,16 @@ int64_t MemoryCalls::mmap(uint64_t address, uint64_t size, uint64_t protection, 
 }
 
 int64_t MemoryCalls::munmap(uint64_t address, uint64_t size) {
-  if (!aligned(address) || size == 0 || address + size < address) return -EINVAL;
+  if (!aligned(address) || size == 0 || address > kLinuxsAddresses || size > kLinuxsAddresses - address)
+    return -EINVAL;
   const uint64_t end = std::min(address + size, address_of(kEndOfPages));
   if (address >= end) return 0;
-  return unmap(pages_of(address, end - address)) ? 0 : -ENOMEM;
+  // To a program the kernel's pages are a gap. The kernel gives its own back by brk.
+  const PageRun run = pages_of(address, end - address);
+  if (!unmap(run.within({0, kKernelPages.first})) || !unmap(run.within({kKernelPages.end, kEndOfPages})))
+    return -ENOMEM;
+  guest_.state.being_freed = run.within(space_.sparse());
+  return 0;
 }
 
 int64_t MemoryCalls::check_mapped(uint64_t address, uint64_t size) const {
@@ -279,6 +317,23 @@ int64_t MemoryCalls::move(PageRun from, PageRun to, uint32_t kind) {
   return start_of(to);
 }
 
+// Allocators give memory back in pieces that are smaller than a frame. A mapped file's page must keep its
+// frame, by which the kernel knows that it has had stores.
+void MemoryCalls::free_if_blank(uint32_t page) {
+  if (!space_.sparse().contains(page) || !space_.image_page(page)) return;
+  const PageRun frame = space_.frame_around(page);
+  bool is_blank = true;
+  space_.for_each(frame, [&](Region region) {
+    is_blank &= (region.kind & kFromFile) == 0;
+    if (!is_blank || region.kind == kUnmapped) return;
+    std::optional<Memory::Unlocked> unlocked;  // It costs two system calls.
+    if ((region.kind & (PROT_READ | kAbsent)) != PROT_READ) unlocked.emplace(memory_, region.pages);
+    for (uint32_t each = region.pages.first; is_blank && each < region.pages.end; ++each)
+      is_blank = memory_.holds_zeros(each);
+  });
+  if (is_blank) memory_.free_frame(page);
+}
+
 int64_t MemoryCalls::discard(PageRun run, bool shared) {
   int64_t result = 0;
   space_.for_each(run, [&](Region region) {
@@ -294,6 +349,7 @@ int64_t MemoryCalls::discard(PageRun run, bool shared) {
       result = -EINVAL;
     } else if (shared || (region.kind & kShared) == 0) {
       zero(region.pages);
+      for (const uint32_t page : {region.pages.first, region.pages.end - 1}) free_if_blank(page);
     }
   });
   return result;
@@ -303,6 +359,10 @@ int64_t MemoryCalls::madvise(uint64_t address, uint64_t size, uint64_t advice) {
   // The rest is only advice, or concerns fork, swap or core files.
   const bool known = advice <= MADV_DONTNEED || (advice >= MADV_FREE && advice <= MADV_POPULATE_WRITE);
   if (!aligned(address) || !known || address + size < address) return -EINVAL;
+  // Linux takes such pages once it needs them, and then nobody here would know which they were. Direct pages
+  // would give nothing back, and only the kernel knows whose bytes a page has once there are processes.
+  if (advice == MADV_FREE && address >= address_of(space_.sparse().first) && guest_.state.has_processes == 0)
+    advice = MADV_DONTNEED;
   if ((advice == MADV_DONTNEED || advice == MADV_REMOVE) && in_address_space(address, size)) {
     if (const int64_t error = discard(pages_of(address, size), advice == MADV_REMOVE)) return error;
   }

@@ -31,7 +31,8 @@ class MemoryCalls {
   bool affordable(PageRun run) const;
   int64_t refuse_vast(uint64_t size);
   bool may_replace(PageRun run) const;
-  std::optional<PageRun> find_place(uint32_t count, bool sparse) const;
+  bool raise_frame(PageRun among, uint32_t floor);
+  std::optional<PageRun> find_place(uint32_t count, bool sparse);
   template <class Use>
   void for_each_in_image(PageRun run, Use use);
   void zero(PageRun run);
@@ -41,6 +42,7 @@ class MemoryCalls {
   void free_frames();
   uint32_t frames_to_copy(PageRun from, uint32_t to);
   int64_t move(PageRun from, PageRun to, uint32_t kind);
+  void free_if_blank(uint32_t page);
   int64_t discard(PageRun run, bool shared);
 
   Guest& guest_;

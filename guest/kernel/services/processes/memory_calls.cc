@@ -16,6 +16,7 @@ using vm::Region;
 
 constexpr int kZeros = MAP_PRIVATE | MAP_ANONYMOUS;
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+constexpr uint64_t kEndOfLinuxsAddresses = (uint64_t{1} << 47) - kPageSize;
 
 // Empty for arguments that the runner will refuse.
 PageRun run_of(uint64_t address, size_t size) {
@@ -85,9 +86,12 @@ int64_t replace_contested(PageRun run, uint32_t kind) {
   return result;
 }
 
-bool splits_too_much(PageRun run) { return is_contested(run) && !current_memory().may_split_at(run); }
+bool splits_too_much(PageRun run) { return !current_memory().may_split_at(run); }
 
 int64_t sys_munmap(uint64_t address, size_t size) {
+  // Linux has more addresses, and so unmaps the part that a guest has too.
+  if (vm::in_address_space(address, kPageSize) && size <= kEndOfLinuxsAddresses - address)
+    size = std::min(size, address_of(vm::kEndOfPages) - address);
   if (splits_too_much(run_of(address, size))) return -ENOMEM;
   const auto live = [](uint64_t start, size_t bytes) {
     current_memory().prepare_to_forget(run_of(start, bytes));
@@ -154,6 +158,8 @@ int64_t map_contested(uint64_t address, size_t size, uint32_t kind, int flags) {
 
 int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int descriptor, uint64_t offset) {
   if (offset % kPageSize != 0) return -EINVAL;
+  if ((flags & MAP_FIXED) != 0 ? splits_too_much(run_of(address, size)) : !current_memory().may_add_region())
+    return -ENOMEM;
   if ((flags & MAP_ANONYMOUS) != 0) return map_pages(address, size, protection, flags, nullptr, offset);
   auto& file = file_at<DiskFile>(descriptor, ENODEV);
   const bool writes = (flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0;
@@ -218,7 +224,8 @@ int64_t discard(Region own) {
 int64_t sys_madvise(uint64_t address, size_t size, int advice) {
   // Generators of random numbers rely on it to notice a fork, and use other means if it fails.
   if (advice == MADV_WIPEONFORK) return refuse("madvise(MADV_WIPEONFORK)", EINVAL);
-  if (advice != MADV_DONTNEED) return forward(SYS_madvise, address, size, advice);
+  const bool gives_back = advice == MADV_DONTNEED || (advice == MADV_FREE && address >= keel_memory_size());
+  if (!gives_back) return forward(SYS_madvise, address, size, advice);
   const PageRun run = run_of(address, size);
   int64_t result = run.empty() ? forward(SYS_madvise, address, size, advice) : 0;
   bool has_gap = false;
@@ -262,6 +269,7 @@ int64_t sys_mremap(uint64_t address, size_t size, size_t new_size, int flags, ui
   const PageRun old = run_of(address, size);
   const PageRun replaced = (flags & MREMAP_FIXED) != 0 ? run_of(target, new_size) : PageRun{};
   if (is_contested(old) || is_contested(replaced)) return remap_contested(address, size, new_size, flags);
+  if (!memory.may_add_region()) return -ENOMEM;
   memory.bring_in(address_of(old.first), old.bytes(), PROT_READ);
   for (const PageRun run : {old, replaced}) memory.prepare_to_forget(run);
   ProcessMemory::Sources mapped = memory.open_at(old.first);

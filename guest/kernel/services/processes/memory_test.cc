@@ -56,5 +56,38 @@ TEST_P(ProcessMemory, ADraftThatCannotBeDiscardedIsRefused) {
   }
 }
 
+TEST_P(ProcessMemory, WhatAForkCopiedComesBackWhenTheChildEnds) {
+  for (const int way : {0, 1, 2}) EXPECT_EQ(expect_as_on_linux("after-snapshot", way), 0);
+}
+
+TEST_P(ProcessMemory, WhatIsFreedPageByPageComesBack) { EXPECT_EQ(expect_as_on_linux("freed-in-pieces"), 0); }
+
+TEST_P(ProcessMemory, WhatIsFreedLazilyComesBack) {
+  for (const int forks : {0, 1}) EXPECT_EQ(expect_as_on_linux("freed-lazily", forks), 0);
+}
+
+TEST_P(ProcessMemory, FramesMakeWayForABlock) { EXPECT_EQ(expect_as_on_linux("block-after-block"), 0); }
+
+TEST_P(ProcessMemory, FramesMakeWayForAFixedMapping) {
+  EXPECT_EQ(run_in_vm("fixed-after-peak", 0).exit.code, 0);
+  EXPECT_THAT(vm->console, testing::MatchesRegex("[^\n]* = 1\nmove me\n[^\n]* = 1\ndone\n"));
+}
+
+TEST_P(ProcessMemory, AVastUnmappingSparesTheKernel) {
+  EXPECT_EQ(expect_as_on_linux("vast-unmapping", 1), 0);
+}
+
+TEST_P(ProcessMemory, AWriteReachesAnothersMappingInACrowdedTable) {
+  EXPECT_EQ(expect_as_on_linux("mapped-in-gap", 0, 80 * MiB), 0);
+}
+
+TEST_P(ProcessMemory, NewRegionsLeaveRoomForAnothersGuardPages) {
+  for (const int way : {0, 1, 2}) {
+    EXPECT_THAT(run_in_vm("regions-after-guards", way).console,
+                testing::MatchesRegex("error == ENOMEM = 1\ncan_read[^\n]* = 0\nstatus_of[^\n]* = 0\ndone\n"))
+        << way;
+  }
+}
+
 }  // namespace
 }  // namespace keel::vm

@@ -1,6 +1,7 @@
 #include "kernel/services/processes/process_memory.h"
 
 #include "kernel/services/files/shared_mappings.h"
+#include "kernel/services/processes/saved_pages.h"
 
 namespace keel::kernel {
 namespace {
@@ -52,6 +53,10 @@ size_t room_for_regions() {
   static const size_t kRoom = vm::most_regions(vm::page_of(keel_memory_size()));
   return kRoom;
 }
+
+bool is_only_one_left() { return &memories.front() == &memories.back(); }
+
+bool is_backed(uint32_t page) { return call_runner(KernelCall::is_backed, address_of(page)) != 0; }
 
 bool is_held(uint32_t kind) { return (kind & (kMapped | kAbsent)) == kMapped; }
 
@@ -179,13 +184,14 @@ Region ProcessMemory::shown_at(uint32_t page) const {
   return shown;
 }
 
-// Another memory's pages in this one's small gaps would each take a region of the page table.
+// Another memory's pages in this one's small gaps would each take a region of the page table. But shared
+// pages must stay as they are, since any process's call may read or write a mapped file through them.
 bool ProcessMemory::may_show_over(PageRun gap) const {
   if (const uint32_t least = least_taken(); least == 1 || gap.count() > least) return false;
-  bool is_mapped = true;
+  bool is_private = true;
   for_each_region(gap, std::bind_front(&ProcessMemory::others_at, this),
-                  [&](Region others) { is_mapped &= others.kind != vm::kUnmapped; });
-  return is_mapped;
+                  [&](Region others) { is_private &= (others.kind & (kMapped | vm::kShared)) == kMapped; });
+  return is_private;
 }
 
 // Each call to the runner costs a system call on the host, so neighbours go together.
@@ -222,12 +228,27 @@ void ProcessMemory::enter() {
       if (region.kind != vm::kUnmapped) show(region.pages);
     });
   });
+  if (is_only_one_left()) take_what_others_left();
+}
+
+// The live bytes of its absent pages are nobody's now, and would take memory until each page is touched.
+void ProcessMemory::take_what_others_left() {
+  for (auto saved = saved_.begin(); saved != saved_.end();) {
+    const uint32_t page = saved->first;
+    if (is_backed(page)) bring_in(address_of(page), kPageSize, PROT_READ);
+    saved = saved_.upper_bound(page);
+  }
+  for_each_mapped(*this, {vm::page_of(keel_memory_size()), vm::kEndOfPages}, [](Region region) {
+    if ((region.kind & (kAbsent | vm::kFromFile | vm::kShared)) == kAbsent)
+      forward(SYS_madvise, address_of(region.pages.first), region.pages.bytes(), MADV_DONTNEED);
+  });
 }
 
 void ProcessMemory::note_live(PageRun run) {
   if (!kinds_) return;
   change_memories([&, &kinds = *kinds_] {
     for_each_region(run, live_region_at, [&](Region region) {
+      if (vm::kKernelPages.contains(region.pages)) return;
       kinds.set(region.pages, (region.kind & kMapped) != 0 ? region.kind : vm::kUnmapped);
       if ((region.kind & vm::kFromFile) == 0) return;
       for_each_shared_file(region.pages, [&](PageRun part) { kinds.set(part, region.kind | vm::kShared); });
@@ -287,7 +308,7 @@ void ProcessMemory::stop_using(files::Inode file) {
         return static_cast<void>(memory.bring_in(address, region.pages.bytes(), PROT_READ));
       for (uint32_t page = region.pages.first; page < region.pages.end; ++page) {
         if (memory.saved_.contains(page)) continue;
-        const auto content = std::make_shared<files::Block>();
+        const PagePointer content = save_page(kZeros);
         memory.read_source(page, *content);
         memory.saved_[page] = content;
       }
@@ -332,9 +353,14 @@ uint32_t ProcessMemory::least_taken() const {
   return 1U << std::min(excess * 2 * kMostDoublings / room, kMostDoublings);
 }
 
-// The last eighth of the table is for frames, the kernel, and the runs that are still to be taken.
 bool ProcessMemory::may_split_at(PageRun run) const {
-  if (region_at(run.first).pages.first == run.first && region_at(run.end).pages.first == run.end) return true;
+  return may_add_region() ||
+         (region_at(run.first).pages.first == run.first && region_at(run.end).pages.first == run.end);
+}
+
+// The last eighth of the table is for frames, the kernel, and the runs that are still to be taken.
+bool ProcessMemory::may_add_region() const {
+  if (is_only_one_left()) return true;
   size_t added = 0;
   for (const ProcessMemory& other : memories) {
     const size_t regions = other.kinds_.value().mapped_regions();
@@ -404,9 +430,8 @@ void ProcessMemory::take(PageRun run) {
 
 void ProcessMemory::take_page(uint32_t page, uint32_t kind) {
   // Even to read an untouched page would take memory for it.
-  const files::Block& content =
-      call_runner(KernelCall::is_backed, address_of(page)) != 0 ? live(page) : kZeros;
-  const auto copy = [&] { return content == kZeros ? nullptr : std::make_shared<files::Block>(content); };
+  const files::Block& content = is_backed(page) ? live(page) : kZeros;
+  const auto copy = [&] { return content == kZeros ? nullptr : save_page(content); };
   if (is_held(kind)) return evict_others(page, copy());
 
   const auto saved = saved_.extract(page);
@@ -432,8 +457,7 @@ void ProcessMemory::evict_others(uint32_t page, const PagePointer& copy) const {
   for (ProcessMemory& other : memories) {
     if (&other == this || !other.holds(page)) continue;
     const uint32_t kind = other.region_at(page).kind;
-    if (copy || (kind & vm::kFromFile) != 0)
-      other.saved_[page] = copy ? copy : std::make_shared<files::Block>();
+    if (copy || (kind & vm::kFromFile) != 0) other.saved_[page] = copy ? copy : save_page(kZeros);
     other.kinds_.value().set({page, page + 1}, kind | kAbsent);
   }
 }

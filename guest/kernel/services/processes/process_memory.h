@@ -49,8 +49,9 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   // The kinds that all other memories have at a page, joined.
   vm::Region others_at(uint32_t page) const;
 
-  // The page table must have room for what each memory shows, since a switch cannot fail. So a change to
-  // pages that another memory maps must be refused if this is false, as Linux refuses a mapping too many.
+  // The page table must have room for what each memory shows, since a switch cannot fail. So a change
+  // must be refused if its one of these is false, as Linux refuses a mapping too many.
+  bool may_add_region() const;
   bool may_split_at(vm::PageRun run) const;
   // Before this memory stops holding the run, which leaves a region in the view of each that holds it too.
   void prepare_to_let_go(vm::PageRun run);
@@ -85,6 +86,7 @@ class ProcessMemory final : public Memory, public boost::intrusive::list_base_ho
   bool may_show_over(vm::PageRun gap) const;
   void show(vm::PageRun run);
   void disturb_others(vm::PageRun run) const;
+  void take_what_others_left();
   uint32_t least_taken() const;
   vm::PageRun worth_taking(uint32_t page);
   void take(vm::PageRun run);
