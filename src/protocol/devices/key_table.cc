@@ -104,8 +104,11 @@ std::optional<KeyTable::Kept> KeyTable::find(const Idempotency& request) {
   return kept;
 }
 
+// In a small room a sixteenth is under what nobody may use, so the last term keeps an address well above
+// that.
 size_t KeyTable::left_for_others(KeyTakers::Taken taken) {
-  return std::max(taken.by_caller / 8, taken.by_address / 16);
+  return std::max(
+      {taken.by_caller / 8, taken.by_address / 16, std::min(taken.by_address / 6, kAlwaysFree * 3 / 2)});
 }
 
 size_t KeyTable::least_free(KeyTakers::Taken taken) const {
