@@ -334,8 +334,9 @@ def test_a_named_run_starts_once_whatever_else_changes(c, declare):
         return str(result["changes"]), swaps_when_it_has_exited(c)
 
     assert apply("may", safe_to_end="on-exit")[1] == 1
-    assert apply("may", kind="job", run="may") == (
-        str([{"vms": ["job"], "what": ["declare a job whose present run is may"]}]), 1)
+    assert refusal(c, "apply", job(declare, "may", kind="job", run="may"), yes=True)[0] == REFUSED
+    c.keel("vm", "set", "job", run="may")
+    assert apply("may", kind="job", run="may") == (str([{"vms": ["job"], "what": ["declare a job"]}]), 1)
     assert apply("may", kind="job", run="again")[1] == 2
     changes, swaps = apply("may", kind="job", run="again", env={"KEY": "1"})
     assert ("do not run the job again" in changes, swaps) == (True, 2)

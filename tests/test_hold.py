@@ -46,7 +46,9 @@ def test_the_old_release_waits_for_what_a_failed_one_left_owed(c, create):
     till = create("--env", "QUEUE_FIRST=1")
     till.ask("/note?alice")
     with ThreadPoolExecutor() as pool, stalled_bank(c):
-        restart = pool.submit(till.restart, "--up-after", 0, "--start-within", 5)
+        # Only its declaration lets the restart end it. At SIGTERM it gives up, and exits with 1.
+        restart = pool.submit(till.restart, "--up-after", 0, "--start-within", 5, *ON_EXIT,
+                              "--env", "IMPATIENT=1")
         till.wait(lambda vm: vm["owed_swaps"] == 1)
     assert restart.result().returncode == REFUSED
     check_is_held(till, programs=2)

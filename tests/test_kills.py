@@ -13,7 +13,7 @@ from test_restart import REFUSED, keel
 from test_safe_to_end import BETWEEN, NOW, ON_EXIT, WAITS, WHOLE, c, root  # noqa: F401
 from test_safe_to_end import amid, check_held_for_the_debit, succeeds
 
-LATE = (*NOW, *WAITS, "--start-within", 5, "--timeout", 100)
+LATE = (*NOW, *WAITS, "--start-within", 10, "--timeout", 100)
 
 
 def test_a_late_program_finishes_its_transfer_before_the_old_release_returns(c, root):  # noqa: F811
@@ -27,7 +27,8 @@ def test_a_late_program_that_is_undeclared_is_ended_only_by_an_override(c, root)
     till = Cashier(c).create(root)
     failed = till.restart(*LATE, "--env", "OPENING=finishes")
     assert failed.returncode == REFUSED and "left to run" in failed.stderr
-    heir = next(host for host in c.hosts if host != c.wait_until_protected("till")["primary"])
+    primary = till.wait(lambda vm: vm["protected"])["primary"]
+    heir = next(host for host in c.hosts if host != primary)
     c.keel("vm", "move", "till", to=heir, no_wait=True)
     till.wait(lambda vm: vm["primary"] == heir and vm["restart_waits"])
     assert swapped(c) == ["debit"]  # Its credit would show a SIGTERM.

@@ -21,7 +21,8 @@
 //
 // At SIGTERM it finishes /queue, /keep and /check, and exits with 0. With $FINISHES it finishes every transfer first.
 // With $QUEUE_FIRST it listens only once its queue is paid. With $CLOSE_MS it gives up so long after SIGTERM.
-// With $POLL_MS it keeps sending its outlet a GET with that timeout. With $STUBBORN it ignores SIGTERM.
+// With $POLL_MS it keeps sending its outlet a GET with that timeout. With $STUBBORN it ignores SIGTERM,
+// and with $IMPATIENT it exits with 1 there.
 // With $CHECKED_MS, /check pauses so long between its GET and its payment.
 // With $SAVES_ONLY it leaves what it has kept in /queue, unpaid. With $START_MS it takes so long to start.
 package main
@@ -203,6 +204,9 @@ func main() {
 		if !strings.Contains(string(ledger), name+"\n") {
 			payLater(name)
 		}
+	}
+	if os.Getenv("IMPATIENT") != "" {
+		go func() { <-terms; os.Exit(1) }()
 	}
 	if os.Getenv("QUEUE_FIRST") != "" {
 		queued.Wait()

@@ -1,11 +1,14 @@
 #include "cli/apply/hostnames.h"
 
 #include "cli/apply/vm_json.h"
+#include "cli/poll.h"
 #include "cli/text.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
+
+constexpr Duration kFailoverPatience = 30s;
 
 std::vector<std::string> hostnames_of(const Step& step) {
   const bool has_some = !step.deletes() && step.declared->hostnames.contains(step.name);
@@ -33,9 +36,13 @@ void plan_tightening(Step& step) {
 
 // Says whether any hostname has been left with stricter settings than the file's.
 Result<bool> expose_as_declared(ApiClient& api, const Step& step, bool accept_repeats) {
-  const Result<Json> vm = give_key_room(api, step.name).and_then([&](const Json&) {
-    return step.exposed.empty() ? Json() : settled_vm(api, step.name);
-  });
+  Result<Json> vm = give_key_room(api, step.name);
+  if (vm && !step.exposed.empty()) {
+    poll_until({.pause = 250ms, .patience = kFailoverPatience}, [&] {
+      vm = settled_vm(api, step.name);
+      return vm || vm.error().code != Errc::unavailable;
+    });
+  }
   if (!vm) return pass_on(vm);
   const Json& wanted = step.declared->exposure;
   bool is_stricter = false;

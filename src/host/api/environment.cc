@@ -196,8 +196,11 @@ Result<Environment> redeclare(const Exchange& exchange, const Environment& old) 
   Variables variables = by_name(old);
   return read_declarations(exchange)
       .and_then([&](const Declarations& given) {
-        // Nothing else could make a job of such a program without running it again.
-        if (given.run) variables.erase(restart_policy::kVariable);
+        // A name makes a job of any worker. To end its policy by a restart would run it again.
+        if (given.run) {
+          variables.erase(restart_policy::kVariable);
+          variables.erase(declared::kKindVariable);
+        }
         return change_declarations(variables, given);
       })
       .map([&] { return as_list(variables); });
