@@ -51,10 +51,12 @@ struct ModelVm {
 enum class Variant : uint8_t {
   newest_format,
   several_lanes,
+  several_lanes_in_one_file,  // Format 4, which a store keeps until the level is raised.
   without_twins,
   upgraded_to_twins,          // From format 2, at any moments, with hurried frames and much rot.
   upgraded_to_several_files,  // The same, and on to format 5.
   slow_and_hurried,
+  slow_and_hurried_in_one_file,
   older_format,
   upgraded_and_unreadable,  // The level rises at any moment, and blocks become unreadable where they would
                             // rot.
@@ -65,13 +67,13 @@ class CrashRun {
   CrashRun(uint64_t seed, Variant variant) : host_(seed), random_(seed * 31 + 5), variant_(variant) {
     if (variant != Variant::newest_format) host_.level = kFirstLevel;
     if (variant == Variant::without_twins) host_.level = kLevelOfReleases;
-    if (variant == Variant::slow_and_hurried) {
-      host_.level = kNinthLevel;
+    if (is_slow()) {
+      host_.level = variant == Variant::slow_and_hurried ? kNinthLevel : kSeventhLevel;
       host_.time_for_byte = 10us;
     }
     host_.options.settings.least = (1 + random_() % 16) * host_.options.settings.segment;
-    if (variant == Variant::several_lanes) {
-      host_.level = kNinthLevel;
+    if (variant == Variant::several_lanes || variant == Variant::several_lanes_in_one_file) {
+      host_.level = variant == Variant::several_lanes ? kNinthLevel : kSeventhLevel;
       host_.options.settings.least += 32 * host_.options.settings.segment;
     }
     host_.options.settings.longest_chain = 1 + random_() % 8;
@@ -96,6 +98,9 @@ class CrashRun {
 
  private:
   bool chance(uint64_t one_in) { return random_() % one_in == 0; }
+  bool is_slow() const {
+    return variant_ == Variant::slow_and_hurried || variant_ == Variant::slow_and_hurried_in_one_file;
+  }
   bool gains_twins() const {
     return variant_ == Variant::upgraded_to_twins || variant_ == Variant::upgraded_to_several_files;
   }
@@ -182,7 +187,7 @@ class CrashRun {
       const Position position{Generation{random_() % 1000}, next.last() + 1};
       next.log.push_back(
           next.images(next.last()).mutate(random_, position, random_() % (chance(4) ? 30 : 4)));
-      const bool hurries = gains_twins() || variant_ == Variant::slow_and_hurried;
+      const bool hurries = gains_twins() || is_slow();
       if (hurries && !chance(4)) store.hurry(vm.id, position.number);
       store.append(vm.id, next.log.back(), logged(vm, next));
     } else {
@@ -291,10 +296,12 @@ void run_seeds(Variant variant) {
 
 TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_format); }
 TEST(Crash, SoItDoesWithSweepsInSeveralLanes) { run_seeds(Variant::several_lanes); }
+TEST(Crash, SoItDoesWithSeveralLanesInOneFile) { run_seeds(Variant::several_lanes_in_one_file); }
 TEST(Crash, SoItDoesWithoutTwins) { run_seeds(Variant::without_twins); }
 TEST(Crash, SoItDoesThroughAnUpgradeToTwins) { run_seeds(Variant::upgraded_to_twins); }
 TEST(Crash, SoItDoesThroughAnUpgradeToSeveralFiles) { run_seeds(Variant::upgraded_to_several_files); }
 TEST(Crash, SoItDoesOnASlowDisk) { run_seeds(Variant::slow_and_hurried); }
+TEST(Crash, SoItDoesOnASlowDiskInOneFile) { run_seeds(Variant::slow_and_hurried_in_one_file); }
 TEST(Crash, SoItDoesBeforeAnUpgrade) { run_seeds(Variant::older_format); }
 TEST(Crash, SoItDoesThroughAnUpgradeAndUnreadableBlocks) { run_seeds(Variant::upgraded_and_unreadable); }
 
