@@ -11,11 +11,23 @@
 
 namespace keel::storage::segments {
 
+// What would come of folding some pages as they move, in bytes.
+struct Foldable {
+  uint32_t patches = 0;  // Their links but the first, which would die wherever they lie.
+  uint32_t growth = 0;   // About how much more than their first links they would take.
+
+  void add(Foldable other) {
+    patches += std::min(other.patches, UINT32_MAX - patches);
+    growth += other.growth;
+  }
+};
+
 // What a sweep counted of a leaf's pages, so that later ones need not read it while it stays as it is.
 struct LeafCount {
   struct Share {
     uint32_t segment = 0;
     uint32_t bytes = 0;
+    Foldable foldable;  // Of the pages that begin there.
   };
 
   std::vector<Share> shares;

@@ -16,10 +16,20 @@ constexpr uint64_t kMostMirrorsHeld = 4 * MiB;
 // The count of a leaf whose pages lie in more segments is not worth its memory. One of them is soon cleaned.
 constexpr size_t kMostShares = 32;
 
+// Nothing unless the link is the page's first.
+Foldable foldable_at(const Page& page, const Link& link) {
+  if (&link != page.links.data()) return {};
+  uint32_t patches = 0;
+  for (const Link& later : std::span(page.links).subspan(1)) patches += later.size;
+  const uint64_t most = kMaxPatchSize - std::min<uint64_t>(kMaxPatchSize, link.size);
+  return {patches, static_cast<uint32_t>(std::min<uint64_t>(most, patches))};
+}
+
 }  // namespace
 
 void Sweep::give_segment(uint64_t number) {
   live_.resize(std::max(live_.size(), number + 1));
+  foldable_.resize(live_.size());
   address_ = number * plan_.segment_size;
   segment_end_ = address_ + plan_.segment_size;
 }
@@ -100,7 +110,7 @@ Result<bool> Sweep::open_next_leaf() {
   }
   const LeafPlace* const settled = settled_leaf();
   if (settled == nullptr) return open_leaf().map([] { return true; });
-  for (const auto& [segment, bytes] : settled->count->shares) add_live(segment, bytes);
+  for (const auto& [segment, bytes, foldable] : settled->count->shares) add_live(segment, bytes, foldable);
   keep_leaf(*settled, settled->count->pages);
   return true;
 }
@@ -174,9 +184,16 @@ Sweep::Rewrite Sweep::choose(const Page& page) {
   const bool too_long = length > longest(light);
   const bool too_heavy = patches > 0 && patches >= plan_.heaviest_chain;
   const uint64_t extra = kMaxPatchSize - std::min(kMaxPatchSize, fresh + moving);
+  const bool first_moves = in_cleaned(page.links[0].address);
+  if (plan_.fold_reserve && first_moves && extra <= *plan_.fold_reserve) {
+    *plan_.fold_reserve -= extra;
+    return Rewrite::fold;
+  }
+  // Any other fold would turn free room, which is scarce, into a dead page in a segment that stays.
+  if (plan_.fold_reserve && !first_moves && !too_long) return Rewrite::move;
   if ((moving == 0 && !too_long && !too_heavy) || extra > plan_.fold_budget) return Rewrite::move;
   plan_.fold_budget -= extra;
-  return light && !in_cleaned(page.links[0].address) ? Rewrite::merge : Rewrite::fold;
+  return light && !first_moves ? Rewrite::merge : Rewrite::fold;
 }
 
 Result<> Sweep::move_links(Page& page, PatchReader& reader) {
@@ -221,6 +238,7 @@ void Sweep::add_link(Page& page, std::string patch) {
 Result<> Sweep::fold(Page& page, PatchReader& reader) {
   std::array<char, kPageSize> content;
   KEEL_TRY(reader.read(page, content.data()));
+  has_folded_ = has_folded_ || page.links.size() > 1;
   page.links.clear();
   page.ranges.clear();
   changed_ = true;
@@ -229,6 +247,8 @@ Result<> Sweep::fold(Page& page, PatchReader& reader) {
   char* end = write_lz4_patch(patch.data(), space_of(page.key), page_of(page.key), content.data());
   if (end == nullptr)
     end = write_page_patch(patch.data(), space_of(page.key), page_of(page.key), content.data());
+  // It was paid for as a page that does not compress.
+  if (plan_.fold_reserve) *plan_.fold_reserve += patch.data() + patch.size() - end;
   add_link(page, std::string(patch.data(), end));
   return {};
 }
@@ -275,8 +295,10 @@ void Sweep::close_leaf() {
 }
 
 // Only a damaged store has links to segments that are not in use.
-void Sweep::add_live(uint64_t segment, uint64_t bytes) {
-  if (segment < live_.size()) live_[segment] += bytes;
+void Sweep::add_live(uint64_t segment, uint64_t bytes, Foldable foldable) {
+  if (segment >= live_.size()) return;
+  live_[segment] += bytes;
+  foldable_[segment].add(foldable);
 }
 
 // None if a chain still waits to be shortened.
@@ -292,6 +314,7 @@ std::shared_ptr<const LeafCount> Sweep::count_to_keep() const {
       if (share == shares.end() && shares.size() == kMostShares) return nullptr;
       if (share == shares.end()) share = shares.insert(share, LeafCount::Share{segment});
       share->bytes += std::max<uint32_t>(link.size, 1);
+      share->foldable.add(foldable_at(page, link));
     }
     if (page.links.size() > longest(is_light(patches))) return nullptr;
     heaviest = std::max(heaviest, patches);
@@ -303,7 +326,7 @@ std::shared_ptr<const LeafCount> Sweep::count_to_keep() const {
 LeafPlace& Sweep::keep_open_leaf(LeafPlace place) {
   for (const Page& page : pages_) {
     for (const Link& link : page.links)
-      add_live(link.address / plan_.segment_size, std::max<uint64_t>(link.size, 1));
+      add_live(link.address / plan_.segment_size, std::max<uint64_t>(link.size, 1), foldable_at(page, link));
   }
   place.count = count_to_keep();
   open_ = false;

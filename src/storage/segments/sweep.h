@@ -17,6 +17,8 @@ class Sweep {
     std::vector<View> views;
     std::vector<bool> to_clean;  // For each segment, up to the last in use.
     uint64_t fold_budget = 0;    // The bytes that it may spend on chains in other segments.
+    // More, only for pages whose first links move anyway. Only a sweep that is to free patches has it.
+    std::optional<uint64_t> fold_reserve;
     uint64_t segment_size = 0;
     uint64_t heaviest_chain = 0;  // The bytes of patches at which a page is folded.
     // One leaf in so many is read even if it needs no work, to find damage to its copies.
@@ -33,7 +35,10 @@ class Sweep {
   };
 
   Sweep(Plan plan, const Settings& settings)
-      : plan_(std::move(plan)), longest_chain_(settings.longest_chain), live_(plan_.to_clean.size()) {}
+      : plan_(std::move(plan)),
+        longest_chain_(settings.longest_chain),
+        live_(plan_.to_clean.size()),
+        foldable_(live_.size()) {}
 
   // A `frugal` step writes only what it must.
   Result<Step> step(size_t write_size, bool frugal);
@@ -43,6 +48,9 @@ class Sweep {
   // Once it has finished: the new leaves for each view, and the bytes that they name in each segment.
   const std::vector<std::shared_ptr<Leaves>>& leaves() const { return leaves_; }
   const std::vector<uint64_t>& live() const { return live_; }
+  // For each segment, of the pages that begin there.
+  const std::vector<Foldable>& foldable() const { return foldable_; }
+  bool has_folded() const { return has_folded_; }  // Some page that had patches.
   // The views that have lost pages to blocks that cannot be read. Those pages go on, and fail their sums.
   const std::set<size_t>& harmed() const { return harmed_; }
 
@@ -82,7 +90,7 @@ class Sweep {
   void add_ranges(Page& page);
   void add_link(Page& page, std::string patch);
   void close_leaf();
-  void add_live(uint64_t segment, uint64_t bytes);
+  void add_live(uint64_t segment, uint64_t bytes, Foldable foldable = {});
   std::shared_ptr<const LeafCount> count_to_keep() const;
   LeafPlace& keep_open_leaf(LeafPlace place);
   LeafPlace& keep_leaf(LeafPlace place, uint64_t pages);
@@ -94,7 +102,9 @@ class Sweep {
   const size_t longest_chain_;
   std::vector<std::shared_ptr<Leaves>> leaves_;
   std::vector<uint64_t> live_;
+  std::vector<Foldable> foldable_;
   std::set<size_t> harmed_;
+  bool has_folded_ = false;
 
   bool frugal_ = false;
 

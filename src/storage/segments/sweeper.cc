@@ -13,6 +13,8 @@ constexpr uint64_t kSweepsInLap = 16;
 // This share of the used segments is kept free to clean into. With less, a sweep of a nearly full store would
 // gain no more than its own leaves take.
 constexpr uint64_t kCleaningShare = 32;
+// A sweep is planned around patches only if they are more than this share of what it moves.
+constexpr uint64_t kFoldingShare = 64;
 // A replica leaves this share of its own size free for the others.
 constexpr uint64_t kYieldedShare = 8;
 // The log waits for a sweep that has fallen this many times `replay` behind.
@@ -221,11 +223,21 @@ Sweeper::Cleaning Sweeper::choose_purging() const {
 
 bool Sweeper::tight() const { return full() || pool_.room() < kept_ + kAhead + period_; }
 
+// The most bytes that a sweep has room to move.
+uint64_t Sweeper::movable() const { return minus(pool_.room(), owed_ + to_spare()) * sure_to_hold(); }
+
+// What a sweep should free.
+uint64_t Sweeper::wanted_bytes() const {
+  if (full()) return UINT64_MAX;
+  return minus(pool_.used().size() + 2 * period_ + (tight() ? owed_ + 1 : 0), target_) * pool_.segment_size();
+}
+
 // Takes the segments that gain least from waiting, until the log of this sweep's time and the next would fit.
 // Where room is tight it takes the emptiest, and fills no more for them unless it is sure to gain by it.
 Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates) const {
   const uint64_t size = pool_.segment_size();
   const bool tight = this->tight();
+  if (auto folding = tight ? choose_folding(candidates) : std::nullopt) return std::move(*folding);
   std::vector<std::pair<double, uint64_t>> in_order;
   for (const uint64_t number : candidates) {
     if (pool_.is_shared(number)) continue;
@@ -235,9 +247,8 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
   std::ranges::sort(in_order);
 
   Cleaning cleaning = choose_purging();
-  const uint64_t allowed = minus(pool_.room(), owed_ + to_spare()) * sure_to_hold();
-  uint64_t wanted = minus(pool_.used().size() + 2 * period_ + (tight ? owed_ + 1 : 0), target_) * size;
-  if (full()) wanted = UINT64_MAX;
+  const uint64_t allowed = movable();
+  uint64_t wanted = wanted_bytes();
   for (const auto& [gain, number] : in_order) {
     const uint64_t live = pool_.used().at(number).live;
     if (wanted == 0) break;
@@ -251,6 +262,52 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
       minus(minus(cleaning.segments.size(), 1) * sure_to_hold(), cleaning.moved + owed_bytes_);
   cleaning.fold_budget = std::min(cleaning.fold_budget, spare / 2);
   return spare > 0 ? cleaning : choose_free_ride(in_order);
+}
+
+// Patches are live until their page is folded, so they can fill a store that has nothing dead to clean. A
+// page that moves is folded at little or no cost, so this ranks segments by their dead bytes and their pages'
+// patches together. Those lie elsewhere, and only a later sweep gains their room. So it returns nothing
+// unless room for that one is sure to remain, or if there are too few patches to matter.
+std::optional<Sweeper::Cleaning> Sweeper::choose_folding(const std::set<uint64_t>& candidates) const {
+  const auto foldable_in = [this](uint64_t number) {
+    return number < foldable_.size() ? foldable_[number] : Foldable{};
+  };
+  std::vector<std::pair<double, uint64_t>> in_order;
+  for (const uint64_t number : candidates) {
+    const uint64_t live = pool_.used().at(number).live;
+    if (pool_.is_shared(number) || live == Segment().live) continue;
+    const uint64_t gain = minus(sure_to_hold() + foldable_in(number).patches, live);
+    if (gain >= sure_to_hold() / kSweepsInLap)
+      in_order.emplace_back(static_cast<double>(live) / static_cast<double>(gain), number);
+  }
+  std::ranges::sort(in_order);
+
+  // What the next sweep owes, and half of the room that is kept to clean into.
+  const uint64_t floor = owed_ + 1 + pool_.used().size() / kCleaningShare / 2;
+  const uint64_t allowed = movable();
+  Cleaning cleaning;
+  uint64_t wanted = wanted_bytes();
+  uint64_t reserve = 0;
+  uint64_t freed_patches = 0;
+  for (const auto& [cost, number] : in_order) {
+    if (wanted == 0) break;
+    const uint64_t live = pool_.used().at(number).live;
+    const auto [patches, growth] = foldable_in(number);
+    if (cleaning.moved + reserve + live + growth > allowed) continue;
+    cleaning.segments.insert(number);
+    cleaning.moved += live;
+    reserve += growth;
+    freed_patches += patches;
+    wanted = minus(wanted, minus(pool_.segment_size(), live + growth));
+  }
+  const uint64_t filled = cleaning.moved + reserve + owed_bytes_;
+  if (freed_patches <= cleaning.moved / kFoldingShare ||
+      pool_.room() + cleaning.segments.size() < floor + filled / sure_to_hold() + 1)
+    return std::nullopt;
+  const uint64_t spare = minus((cleaning.segments.size() - 1) * sure_to_hold(), filled);
+  cleaning.fold_budget = std::min(allowed - cleaning.moved - reserve, spare) / 2;
+  cleaning.fold_reserve = reserve;
+  return cleaning;
 }
 
 // What fits in the segments that the sweep fills in any case. Without this, each sweep of a full store would
@@ -294,9 +351,12 @@ void Sweeper::start() {
   Cleaning cleaning = choose_cleaning(round.may_free);
   round.spared = to_spare();
   round.planned = cleaning.moved / size;
-  round.most = (cleaning.moved + cleaning.fold_budget + owed_bytes_) / sure_to_hold() + 1;
+  round.folds = cleaning.fold_reserve.has_value();
+  const uint64_t for_folds = cleaning.fold_budget + cleaning.fold_reserve.value_or(0);
+  round.most = (cleaning.moved + for_folds + owed_bytes_) / sure_to_hold() + 1;
   Sweep::Plan plan{.to_clean = std::vector<bool>(pool_.used().empty() ? 0 : pool_.used().rbegin()->first + 1),
                    .fold_budget = cleaning.fold_budget,
+                   .fold_reserve = cleaning.fold_reserve,
                    .segment_size = size,
                    .check_every = asked_for ? 1 : kSweepsInLap,
                    .serial = root_serial_};
@@ -320,6 +380,7 @@ void Sweeper::share_out(const Sweep::Plan& whole) {
   const uint64_t count = has_room ? std::min({kMostLanes * period_ * pool_.segment_size() / settings_.replay,
                                               kMostLanes, contents_.replicas.size()})
                                   : 1;
+  KEEL_ASSERT(count <= 1 || !whole.fold_reserve);  // Only a tight store has one.
   std::vector<Sweep::Plan> plans(std::max<uint64_t>(count, 1), whole);
   round.planned += plans.size() - 1;
   round.most += plans.size() - 1;
@@ -383,8 +444,20 @@ uint64_t Sweeper::live_in(uint64_t segment) const {
   return bytes;
 }
 
+void Sweeper::note_foldable() {
+  foldable_.clear();
+  for (const Lane& lane : round_->lanes) {
+    // The same counts would lead to the same sweep, for ever.
+    if (round_->folds && !lane.sweep().has_folded()) continue;
+    const std::vector<Foldable>& counted = lane.sweep().foldable();
+    foldable_.resize(std::max(foldable_.size(), counted.size()));
+    for (size_t number = 0; number < counted.size(); ++number) foldable_[number].add(counted[number]);
+  }
+}
+
 void Sweeper::save_root() {
   Round& round = *round_;
+  note_foldable();
   round.root.set_purged(purge_recorded_ = pool_.purged());
   for (auto& [number, segment] : pool_.used()) {
     ++segment.age;

@@ -65,6 +65,7 @@ class Sweeper {
     uint64_t most = 0;     // That it can fill in all.
     uint64_t taken = 0;
     uint64_t spared = 0;  // The segments that it leaves to the log.
+    bool folds = false;   // It was planned for the patches that it frees.
     std::map<VmId, uint64_t>
         unswept;  // At its start. The core may read this while a worker frees `replicas`.
   };
@@ -73,7 +74,8 @@ class Sweeper {
     std::set<uint64_t> segments;
     uint64_t moved = 0;  // The most that they hold.
     uint64_t fold_budget = 0;
-    bool gains = true;  // It frees more than the sweep fills.
+    std::optional<uint64_t> fold_reserve;
+    bool gains = true;  // It frees more than the sweep fills, or else patches, for a later sweep to gain.
   };
 
   uint64_t sure_to_hold() const;
@@ -90,12 +92,16 @@ class Sweeper {
   std::set<uint64_t> unpinned() const;
   Cleaning choose_purging() const;
   Cleaning choose_cleaning(const std::set<uint64_t>& candidates) const;
+  std::optional<Cleaning> choose_folding(const std::set<uint64_t>& candidates) const;
+  uint64_t movable() const;
+  uint64_t wanted_bytes() const;
   Cleaning choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const;
   void share_out(const Sweep::Plan& whole);
   bool is_logs_turn() const;
   void give_segments();
   void lane_stopped();
   uint64_t live_in(uint64_t segment) const;
+  void note_foldable();
   void save_root();
   void finish();
 
@@ -118,6 +124,9 @@ class Sweeper {
   bool counts_are_old_ = false;  // Much that the last sweep counted may be dead.
   bool more_to_gain_ = true;     // Another sweep may free more.
   bool gain_unknown_ = false;    // Nobody has yet asked the last counts whether it would.
+
+  // For each segment, as the last sweep counted. Empty before the first, and after one that failed to fold.
+  std::vector<Foldable> foldable_;
 
   uint64_t slowed_at_ = 0;  // The writer's count when the last sweep began.
   bool busy_ = false;       // Guests waited for the disk between the last two sweeps.
