@@ -189,5 +189,13 @@ TEST(FullOfPatches, AStoreWithTooManyPagesRestsUntilAVmIsDeleted) {
   host.expect_all_pages();
 }
 
+// A known issue, so this expects the opposite of what should hold: the log stands still for a whole sweep,
+// whose size grows with the volume.
+TEST(KnownIssue, ACheckpointWaitsWhileASweepMovesATwentiethOfTheVolume) {
+  FullStore host({.percent = 70, .patch = 4000, .vms = 3});
+  ASSERT_TRUE(host.write(FullStore::kVolume / 2));
+  EXPECT_GT(host.most_swept_in_a_wait, FullStore::kVolume / 20) << "This known issue no longer shows.";
+}
+
 }  // namespace
 }  // namespace keel::storage
