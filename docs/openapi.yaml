@@ -345,6 +345,7 @@ paths:
       operationId: restartVm
       summary: Start the program in the body afresh, keeping the disk, stream and inbox
       description: >-
+        With `back`, the answer's `tightened_hostnames` are those whose settings it made stricter.
         It answers when the new program is up and committed, or with 409 and a reason if that failed. Settings that are
         not given stay as they are. For a VM with files, the body is a new root or empty, and `program` is needed. If
         `request`, the program, the arguments, the variables and the port are those of an earlier restart of the VM,
@@ -486,6 +487,7 @@ paths:
                         unlisted: {type: integer, description: The entry only stands for up to so many swaps}
                         unreported: {type: boolean, description: An old kernel made those}
                         tcp: {type: string, description: "With `unlisted`: the entry is about TCP, and this says what may be lost"}
+                        fetch: {type: boolean, description: "False for a call that must not be repeated to fetch its response, since it could be sent again"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: acknowledgeSwaps
@@ -1554,11 +1556,14 @@ components:
             kind: {enum: [job, worker, null]}
             run: {type: [string, "null"], description: A name that Keel made begins with _}
             not_run: {type: boolean, description: That run had started before this release was loaded}
+            withdrawn: {type: boolean, description: "Its run was ended before it began, so a restart can still bring it"}
+            job: {type: boolean, description: It counts as a job}
             reconciles: {type: boolean}
             safe_to_end: {enum: [between-requests, on-exit, null]}
             own_grace_ms: {type: integer}
             root: {type: [string, "null"], description: The id of the root that it was last given}
         restart_failure: {type: [string, "null"], description: Why the latest restart failed}
+        restart_waits: {type: boolean, description: A restart waits for a program that it must not kill}
         in_doubt: {type: boolean, description: "Its program was not run again, and needs a kind"}
         open_calls: {type: integer}
         calls_in_doubt: {type: integer}
@@ -1800,6 +1805,8 @@ components:
           type: object
           properties:
             usual: {type: object, additionalProperties: {type: string}, description: A digest of each outlet that most hosts have}
+            usual_transports: {type: object, additionalProperties: {type: string}, description: The same of its timeouts and HTTP version}
+            callees: {type: object, additionalProperties: {type: string}, description: The VM that each outlet to a VM leads to}
             odd: {type: array, items: {type: object, properties: {host: {type: string}, what: {type: string}}}}
         calls:
           type: object
