@@ -71,12 +71,16 @@ def test_a_status_frees_a_key_only_if_it_still_would(blue):
 
 def test_a_hostname_stays_with_a_vm_that_cannot_confirm_its_loss(blue, start):  # noqa: F811
     c = blue.cluster
+    green = start(c)
     c.dev("kill", "h2", "h3")
     with pytest.raises(CommandFailed) as unconfirmed:
         c.keel("vm", "unexpose", blue.name, blue.hostname)
     assert unconfirmed.value.code == UNKNOWN and "has not confirmed" in unconfirmed.value.output
+    taking = f"/v1/vms/{green.name}/expose?hostname={blue.hostname}&accept_repeats=true"
+    refused = c.call("POST", taking, via=["h1"], patience=30)
+    assert refused.status == 409 and b"has not confirmed that it has lost" in refused.body
     c.dev("restart", "h2", "h3")
-    c.keel("vm", "unexpose", blue.name, blue.hostname)
+    assert wait_for(lambda: c.call("POST", taking, patience=30).status == 200, "the VMs to confirm it", 90)
 
 
 def test_a_trace_finds_a_key_in_each_vm_that_its_hostname_has_led_to(blue, start, tmp_path):  # noqa: F811
