@@ -1,8 +1,6 @@
 // Scenarios in which processes crowd the one page table.
 #include <sys/mman.h>
 
-#include <cstring>
-
 #include "native_files.h"
 #include "native_processes.h"
 
@@ -15,15 +13,15 @@ char* map(size_t size, int flags = 0) {
   return static_cast<char*>(mmap(nullptr, size, kReadWrite, kZeros | flags, -1, 0));
 }
 
-// A worker maps a file in a small gap of its master's, and their heap's pages become scattered.
+constexpr size_t kGuards = 1500;
+
+void put_guards(char* area) {
+  for (size_t i = 0; i < kGuards; ++i) mprotect(area + 2 * i * kPage, kPage, PROT_NONE);
+}
+
+// A worker maps a file in a small gap of its master's, and crowds the table. The master then forks again.
 void mapped_in_gap(uint64_t) {
   const Scratch scratch;
-  constexpr size_t kSize = 24 << 20;
-  char* heap = map(kSize);
-  const auto touch = [heap](size_t step, char byte) {
-    for (size_t at = 0; at < kSize; at += step) heap[at] = byte;
-  };
-  touch(kPage, 1);
   const int file = open("balance", O_RDWR | O_CREAT, 0600);
   write(file, "100", 3);
   char* gap = map(3 * kPage) + kPage;
@@ -32,16 +30,12 @@ void mapped_in_gap(uint64_t) {
   const Gate down;
   const pid_t worker = start_child([&] {
     const auto* balance = static_cast<const char*>(mmap(gap, kPage, PROT_READ, MAP_SHARED, file, 0));
-    up.open();
-    down.pass();
-    touch(2 * kPage, 3);
+    SHOW(balance == gap);
+    put_guards(map(2 * kGuards * kPage, MAP_NORESERVE));
     up.open();
     down.pass();
     std::printf("mapped = %.3s\n", balance);
   });
-  up.pass();
-  touch(kPage, 2);
-  down.open();
   up.pass();
   const Gate idle;
   const pid_t second = start_child([&] { idle.pass(); });
@@ -55,13 +49,12 @@ void mapped_in_gap(uint64_t) {
 // While the master runs, the worker's guard pages take no room in the table. It then adds regions in one of
 // three ways until it is refused.
 void regions_after_guards(uint64_t way) {
-  constexpr size_t kGuards = 1500;
   constexpr size_t kMost = 20'000;
   char* inherited = map(2 * kGuards * kPage, MAP_NORESERVE);
   const Gate up;
   const Gate down;
   const pid_t worker = start_child([&] {
-    for (size_t i = 0; i < kGuards; ++i) mprotect(inherited + 2 * i * kPage, kPage, PROT_NONE);
+    put_guards(inherited);
     up.open();
     down.pass();
     SHOW(can_read(inherited + (2 * kGuards - 2) * kPage));

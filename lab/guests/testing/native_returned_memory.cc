@@ -1,4 +1,5 @@
 // Scenarios in which memory that was used one way must be of use again, in a VM of 32 MiB.
+#include <keel/guest.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -100,7 +101,9 @@ void block_after_block(uint64_t) {
   mprotect(small.data(), 3 * kPage, PROT_NONE);
   std::thread([&] { stamp(first, 1); }).join();
   munmap(first.data(), first.size());
-  const std::span<char> second = map(18 * kMiB, 0);
+  const size_t offered = in_vm ? keel_memory_free() : 18 * kMiB;
+  SHOW(offered >= 18 * kMiB);
+  const std::span<char> second = map(offered, 0);
   SHOW(std::ranges::count(second, 0) == std::ssize(second));
   stamp(second, 2);
   rest();

@@ -1,10 +1,12 @@
 // Scenarios in which a wait must end for the right process, and for it alone.
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/select.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include <csignal>
@@ -56,6 +58,9 @@ void workers_signal(uint64_t) {
   SHOW(status_of(worker));
 }
 
+// It moves them all to where they are.
+int64_t waiters_at(void* word) { return syscall(SYS_futex, word, FUTEX_REQUEUE, 0, INT32_MAX, word); }
+
 // The first worker is woken for the mutex, and killed before it can run.
 void killed_at_mutex(uint64_t) {
   auto* mutex = static_cast<pthread_mutex_t*>(
@@ -64,20 +69,17 @@ void killed_at_mutex(uint64_t) {
   pthread_mutexattr_init(&kind);
   pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
   pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
-  for (int round = 0; round < 4; ++round) {
+  for (int round = 0; round < 12; ++round) {
     pthread_mutex_init(mutex, &kind);
     pthread_mutex_lock(mutex);
     std::array<pid_t, 2> workers{};
-    for (pid_t& worker : workers) {
-      const Gate started;
-      worker = start_child([&] {
-        alarm(10);
-        started.open();
+    for (int started = 0; started < 2; ++started) {
+      workers[started] = start_child([&] {
+        alarm(20);
         if (pthread_mutex_lock(mutex) == EOWNERDEAD) pthread_mutex_consistent(mutex);
         pthread_mutex_unlock(mutex);
       });
-      started.pass();
-      usleep(10'000);
+      while (waiters_at(mutex) <= started) usleep(1000);
     }
     pthread_mutex_unlock(mutex);
     kill(workers[0], SIGKILL);

@@ -17,6 +17,29 @@ constexpr size_t kFewPages = 128;
 constexpr uint32_t kReservedFrames = 16;
 constexpr uint32_t kMostReservedShare = 16;
 
+// The longest free run once each lent frame has moved as high as it can, as it does for a mapping.
+uint32_t longest_run_below_frames(const AddressSpace& space, PageRun table) {
+  if (space.full()) return 0;
+  const uint32_t frame = space.frame_size();
+  auto unplaced = static_cast<uint32_t>(space.loans().size());
+  uint32_t longest = 0;
+  for (uint32_t page = space.direct().contains(table) ? table.first : space.direct().end;
+       page > space.direct().first;) {
+    const uint32_t end = page;
+    Region region;
+    for (; page > space.direct().first; page = region.pages.within(space.direct()).first) {
+      region = space.region_at(page - 1);
+      if ((region.kind & kMapped) != 0) break;
+    }
+    const uint32_t lowest = (page + frame - 1) / frame;
+    const uint32_t placed = std::min(unplaced, std::max(end / frame, lowest) - lowest);
+    unplaced -= placed;
+    longest = std::max(longest, (placed == 0 ? end : (end / frame - placed) * frame) - page);
+    page = region.pages.within(space.direct()).first;
+  }
+  return longest;
+}
+
 }  // namespace
 
 int64_t wall_clock() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
@@ -119,10 +142,15 @@ uint32_t Guest::reserved_frames() const {
 }
 
 uint32_t Guest::largest_mapping() const {
+  const auto affordable = [this](uint32_t pages, bool leaves_reserve) {
+    return leaves_reserve ? pages : pages - std::min(pages, (reserved_frames() + 1) * space_.frame_size());
+  };
   const uint32_t longest = space_.longest_free_run();
   const auto place = space_.find_free(space_.direct(), longest);
-  if (!place || space_.has_frames(reserved_frames(), *place)) return longest;
-  return longest - std::min(longest, (reserved_frames() + 1) * space_.frame_size());
+  const uint32_t cleared = longest_run_below_frames(space_, state.page_table.place);
+  return std::max(
+      affordable(longest, !place || space_.has_frames(reserved_frames(), *place)),
+      affordable(cleared, space_.has_frames(reserved_frames() + cleared / space_.frame_size() + 1)));
 }
 
 bool Guest::kernel_sees_to_end() const {

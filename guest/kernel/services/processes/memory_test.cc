@@ -78,7 +78,7 @@ TEST_P(ProcessMemory, AVastUnmappingSparesTheKernel) {
 }
 
 TEST_P(ProcessMemory, AWriteReachesAnothersMappingInACrowdedTable) {
-  EXPECT_EQ(expect_as_on_linux("mapped-in-gap", 0, 80 * MiB), 0);
+  EXPECT_EQ(expect_as_on_linux("mapped-in-gap"), 0);
 }
 
 TEST_P(ProcessMemory, NewRegionsLeaveRoomForAnothersGuardPages) {
