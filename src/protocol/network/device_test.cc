@@ -616,6 +616,16 @@ TEST_F(NetworkDevice, NobodyElseCanSpeakOnATunnelsConnection) {
   EXPECT_THAT(receive({packet(kBank, kDialler, kSynAck)}, kNear, kTunnel), IsEmpty());
 }
 
+TEST_F(NetworkDevice, AComplaintLastsOnlyWhileTheGuestKeepsTrying) {
+  for (int tries = 0; tries < 2; ++tries) {
+    emit({packet(kDialler, kQueue, kSyn)});
+    now_ += Complaint::kLasts - 1s;
+    EXPECT_THAT(device().trouble(), HasSubstr("no tunnel"));
+  }
+  now_ += 1s;
+  EXPECT_EQ(device().trouble(), "");
+}
+
 TEST_F(NetworkDevice, ADialWaitsForATunnelAndTakesTheNewest) {
   const std::string syn = packet(kDialler, kQueue, kSyn);
   attach({5, "client:stranger"}, kNear);
