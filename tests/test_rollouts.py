@@ -16,6 +16,7 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.cluster import run
+from open_bugs import open_bug
 from test_apply import REFUSED, UNKNOWN, refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_services import parsed
@@ -501,3 +502,26 @@ def test_a_service_that_skips_the_rehearsal_is_probed_before_pruning(c, declare)
     assert c.vm("old")["state"] == "running"
     c.keel("apply", declare("harmless", count=1, up_after_s=0), **options)
     assert c.call("GET", "/v1/vms/old").status == 404
+
+
+def test_a_release_whose_crash_has_left_its_vm_held_is_taken_back(c, declare):
+    keys = {"count": 1, "restart": "on-failure"} | PAYS
+    c.keel("apply", declare(**keys), watch=0)
+    with running_apply(c, declare("pays and exits", **keys), "--watch", "3600") as command:
+        await_flaw(c, "shop-1")
+        command.send_signal(signal.SIGSTOP)  # So that it first looks when the policy has acted.
+        os.waitpid(command.pid, os.WUNTRACED)
+        c.call("PUT", "/v1/vms/shop-1/inbox/a/1?path=/pay?rent")
+        c.wait_for_vm("shop-1", lambda vm: vm["held"])
+        command.send_signal(signal.SIGCONT)
+        assert command.wait(100) != 0
+    assert c.vm("shop-1")["program"]["env"] == {"FLAW": ""}
+
+
+@open_bug("a release that has lost its outlet passes on Keel's 404 for each call, and only 5xx count")
+def test_a_release_that_refuses_every_request_does_not_pass(c, declare):
+    c.keel("apply", declare(), watch=0)
+    with traffic(c):
+        c.wait_for_vm("shop-1", lambda vm: vm["usage"]["latest_replies"]["count"] > 20)
+        with running_apply(c, declare("finds nothing"), "--watch", "1") as command:
+            assert command.wait() == REFUSED

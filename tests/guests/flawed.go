@@ -25,6 +25,8 @@ func main() {
 			panic(http.ErrAbortHandler)
 		case flaw == "exits":
 			os.Exit(1)
+		case flaw == "finds nothing":
+			w.WriteHeader(404)
 		case flaw == "hangs":
 			time.Sleep(time.Hour)
 		case flaw == "some 500s" && requests.Add(1)%4 == 0:
@@ -43,6 +45,9 @@ func main() {
 		form := url.Values{"number": {"1"}, "key": {r.URL.RawQuery}, "value": {"paid"}}
 		if _, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form); err != nil {
 			log.Fatal(err)
+		}
+		if flaw == "pays and exits" {
+			os.Exit(1)
 		}
 	})
 	http.HandleFunc("/remove", func(http.ResponseWriter, *http.Request) {

@@ -10,4 +10,6 @@
 
 **Cost.** To turn a worker into a job takes `keel vm set --run` once.
 
+**Replaced tests.** In `test_a_named_run_starts_once_whatever_else_changes`, a file named the past run. That step now expects the refusal, and then names the run with `keel vm set`.
+
 **Tests.** `test_a_first_run_needs_a_name_for_the_past_one_whatever_its_kind` and `test_a_file_that_drops_its_run_can_be_taken_back` in tests/test_starts.py.

@@ -10,4 +10,6 @@
 
 **Cost.** A job that was pending when a rollout failed needs its file applied again.
 
+**Replaced tests.** The tester's script used `--connect` to skip the rehearsal, which [now runs](a-vm-that-may-dial-was-not-rehearsed.md) and refuses its faulty run earlier. The test below reaches the same failed start with `--up-after 0`.
+
 **Tests.** `test_a_run_that_was_withdrawn_starts_only_when_it_is_brought_again` in tests/test_starts.py.

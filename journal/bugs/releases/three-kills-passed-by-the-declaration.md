@@ -12,4 +12,6 @@
 
 **Wrong guesses.** To send every late program SIGTERM looked enough. For one without a handler, that is the same kill.
 
+**Replaced tests.** `test_the_old_release_waits_for_what_a_failed_one_left_owed` relied on the kill of an undeclared payer. Its program is now `on-exit`, and exits with 1 at SIGTERM. Its times and checks are the same.
+
 **Tests.** The first four in tests/test_kills.py, and `test_to_repeat_a_named_restart_leaves_its_run_alone` in tests/test_starts.py.
