@@ -19,6 +19,6 @@ The figures are worked out from 24 bytes in the log and as many in the index, no
 
 **What is left.** A name that was retired below level 9 can still run again for another holder, and no fix exists. Those releases kept only the highest number of each holder's retired names.
 So the VM's state is the same whether that name was retired or has never been used, and the repeat has the same bytes as another holder's first request. To refuse the one is to refuse the other:
-every other holder's new name, at any number up to that floor. So it is a condition of the promises.
+every other holder's new name, at any number up to that floor. So it was left open, until [0.8.0 chose to refuse them](../upgrades/a-name-that-an-old-release-retired-paid-again.md).
 
 **Tests.** `ShortLivedNames.StayTheirOwnersOnceRetired` and the two after it.
