@@ -54,7 +54,8 @@ std::vector<TracedCall> Calls::trace(const std::string& key) {
 
   std::map<CallId, TracedCall> recent = attempts_.with_key(key);
   for (const auto& [id, call] : book_.all()) {
-    if (call.key == key && call.has_effect) describe_in_trace(call, recent[id]);
+    const bool has_faded = call.read_as != 0 && !call.key_is_programs;
+    if (call.key == key && call.has_effect && !has_faded) describe_in_trace(call, recent[id]);
   }
   for (auto& [id, call] : recent) all.push_back(std::move(call));
   return all;
