@@ -66,7 +66,7 @@ def test_two_different_keys_are_refused(c, receiver, program):
     relay = Relay(c, program, "--outlet", "traced", receiver=receiver)
     place = relay.place(outlet="traced")
     got = [relay.call(place, headers={"Idempotency-Key": "k", "X-Request-ID": other}).verdict
-           for other in ("try-1", "k", "k")]
+           for other in ("try-1", "k", "try-2")]  # The last is a retry of a call that has run.
     assert (got, len(place.arrivals)) == ([(400, "invalid"), (201,), (201,)], 1)
     keel(c, "vm", "delete", relay.name, "--accept-loss")
 

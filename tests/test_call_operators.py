@@ -55,7 +55,7 @@ def test_not_sent_is_refused_while_the_call_waits_at_the_other_vm(c, pair):
         return keel(c, "vm", "calls", pair.caller.name, "--resolve", call["id"], "--as", "not-sent",
                     "--without-proof")
 
-    pair.callee.restart("--concurrency", 1)
+    c.keel("vm", "set", pair.callee.name, concurrency=1)
     pair.call_and_leave("held")
     with ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(pair.call, "/?tag=queued", key="queued")

@@ -57,7 +57,16 @@ def test_the_fetch_of_a_listed_refusal_is_not_sent(c, relay, tries):
         relay.call_and_leave(place, key="rent")
         got = relay.call(place, headers={"Idempotency-Key": "rent"} | more)
         assert (got.verdict, got.body, len(place.arrivals)) == ((402,), "no funds", tries)
-    assert relay.call(place, key="rent").status == 201  # Having read the refusal, it means to try again.
+    assert (relay.call(place, key="rent").status, len(place.arrivals)) == (402, tries)
+    acknowledge(c, relay.name)
+    assert relay.call(place, key="rent").status == 201
+
+
+def test_a_listed_429_is_tried_again_once_it_has_been_read(c, relay):
+    place = relay.place(response(429))
+    assert relay.call(place, key="rent").status == 429
+    crash(c, relay)
+    assert [relay.call(place, key="rent").status for _ in range(2)] == [429, 201]
     crash(c, relay)
     assert outcomes(c, relay) == ["refused", "made"]
 

@@ -232,6 +232,10 @@ void CallBook::put(Call call, std::optional<std::string> request, std::optional<
   };
   replace(extension::kCallRequest, request, entry.request_bytes);
   replace(extension::kCallResponse, response, entry.response_bytes);
+  // A holder of 0.7.0 would tell the retry of such a call, if it were unread, that it is already made.
+  if (call.key_is_programs && call.effect == Effect::none && entry.response_bytes == 0 &&
+      call.paged_bytes == 0)
+    call.unattended = false;
   set_text(extension::kCall, id, protobuf::encode(call));
   Call& kept = entry.place->second;
   if (std::tie(kept.key_is_programs, kept.key, kept.outlet) !=

@@ -31,5 +31,20 @@ TEST(CallBook, RefusesNewCallsAndForgetsNoneThatIsOwed) {
   EXPECT_TRUE(book.has_room("bank", 1));
 }
 
+TEST(CallBook, NoRefusalWithoutAResponseIsStoredAsUnread) {
+  Journal journal;
+  const Call refused{.id = {Generation{1}, 1},
+                     .stage = CallStage::answered,
+                     .effect = Effect::none,
+                     .key = "k",
+                     .key_is_programs = true,
+                     .debt = 1,
+                     .unattended = true};
+  for (const std::string response : {"", "HTTP/1.1 402 No\r\n\r\n"}) {
+    CallBook(journal).put(refused, "", response);
+    EXPECT_EQ(CallBook(journal).find(refused.id)->unattended, !response.empty());
+  }
+}
+
 }  // namespace
 }  // namespace keel

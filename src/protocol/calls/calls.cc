@@ -191,7 +191,20 @@ bool Calls::made(GuestCall news) {
     const std::string why = why_no_room(call);
     why.empty() ? add(std::move(call), std::move(news.request), true) : turn_away(CallError::not_sent, why);
   } else if (!key) {
-    turn_away(CallError::invalid, key.error().message);
+    // Earlier releases took two keys, and a retry of what may have run gets no 4xx.
+    bool may_be_known = false;
+    for (const CallField& field : request->fields) {
+      if (!field.is(terms_of(name).key_header) && !field.is("Idempotency-Key")) continue;
+      const Call* first = book_.with_key(name, field.value);
+      if (first != nullptr && first->effect != Effect::none && first->digest == digest_of(name, *request))
+        call.key = field.value;
+      bool is_free = false;
+      const bool knows = cache_.attempt([&] { is_free = !pages_->with_key(name, field.value); });
+      may_be_known = may_be_known || !knows || !is_free;
+    }
+    call.key.empty()
+        ? turn_away(may_be_known ? CallError::key_reused : CallError::invalid, key.error().message)
+        : take_payment(std::move(call), *request, std::move(news));
   } else {
     call.key = std::move(*key);
     take_payment(std::move(call), *request, std::move(news));

@@ -92,7 +92,7 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
       (first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500));
   const bool may_try_again =
       is_over && first.effect == Effect::none && (is_redirected || !awaits_fetch(first));
-  const bool was_refused = may_try_again && (!first.unattended || has_sufficed || first.status == 0);
+  const bool was_refused = may_try_again && (!first.unattended || has_sufficed);
   // Other credentials may be the very cure for a refusal, so that need not have been read.
   const bool mends = may_try_again && first.digest == call.digest &&
                      !has_same_credentials(first.print, request, terms_of(call.outlet));
