@@ -3,6 +3,7 @@
 #include "gateway/hostnames.h"
 #include "host/api/forward.h"
 #include "host/hostname_keeper.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
