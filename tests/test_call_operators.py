@@ -55,8 +55,8 @@ def test_not_sent_is_refused_while_the_call_waits_at_the_other_vm(c, pair):
         return keel(c, "vm", "calls", pair.caller.name, "--resolve", call["id"], "--as", "not-sent",
                     "--without-proof")
 
-    c.keel("vm", "set", pair.callee.name, concurrency=1)
     pair.call_and_leave("held")
+    c.keel("vm", "set", pair.callee.name, concurrency=1)
     with ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(pair.call, "/?tag=queued", key="queued")
         wait_for(lambda: len(c.keel("vm", "requests", pair.callee.name)["requests"]) == 2, "it to wait there")

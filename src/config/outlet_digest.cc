@@ -12,13 +12,15 @@ uint64_t digest_of(const OutletConfig& outlet) {
   return hash64(fmt::format("{} {}", fmt::underlying(outlet.kind), fmt::join(addresses, " ")));
 }
 
-uint64_t digest_of(const HttpOutletConfig& outlet) {
+OutletDigest digest_of(const std::string& name, const HttpOutletConfig& outlet) {
   HttpOutletConfig shown{
       .authority = outlet.authority, .path = outlet.path, .oauth = outlet.oauth, .terms = outlet.terms};
   if (shown.oauth) shown.oauth->secret_file.reset();
   for (const HttpOutletConfig::Header& header : outlet.headers)
     shown.headers.push_back({header.name, header.is_public ? header.value : ""});
-  return hash64(to_toml(shown));
+  const std::string transport =
+      fmt::format("{} {} {}", outlet.http2, outlet.timeout.count(), outlet.idle.count());
+  return {name, hash64(to_toml(shown)), hash64(transport) | 1};
 }
 
 uint64_t digest_of(const VmOutletConfig& outlet) { return hash64(to_toml(outlet)); }
@@ -29,11 +31,7 @@ OutletDigests outlet_digests(const HostConfig& config) {
     for (const auto& [name, outlet] : outlets) all.push_back({name, digest_of(outlet)});
   };
   add(config.outlets);
-  for (const auto& [name, outlet] : config.http_outlets) {
-    const std::string transport =
-        fmt::format("{} {} {}", outlet.http2, outlet.timeout.count(), outlet.idle.count());
-    all.push_back({name, digest_of(outlet), hash64(transport) | 1});
-  }
+  for (const auto& [name, outlet] : config.http_outlets) all.push_back(digest_of(name, outlet));
   add(config.vm_outlets);
   return all;
 }

@@ -1,5 +1,5 @@
 // Digests of outlets' settings, by which hosts are compared. Anyone who may see the status gets them, so they
-// leave out credentials. They also leave out what may rightly differ: files' paths, and timeouts.
+// leave out credentials. They also leave out files' paths, which may rightly differ.
 #pragma once
 
 #include "config/host_config.h"
@@ -8,7 +8,7 @@
 namespace keel {
 
 uint64_t digest_of(const OutletConfig& outlet);
-uint64_t digest_of(const HttpOutletConfig& outlet);
+OutletDigest digest_of(const std::string& name, const HttpOutletConfig& outlet);
 uint64_t digest_of(const VmOutletConfig& outlet);
 OutletDigests outlet_digests(const HostConfig& config);
 

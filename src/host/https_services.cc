@@ -20,7 +20,7 @@ HttpsServices::Reading HttpsServices::read(const HostConfig& config) const {
       loaded[name] = std::move(usable);
   }
   OutletDigests digests;
-  for (const auto& [name, service] : loaded) digests.push_back({name, digest_of(service->config)});
+  for (const auto& [name, service] : loaded) digests.push_back(digest_of(name, service->config));
   for (const auto& [name, callee] : config.vm_outlets) digests.push_back({name, digest_of(callee)});
   return {result, std::move(loaded), config.vm_outlets, std::move(digests)};
 }
