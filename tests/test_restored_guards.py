@@ -56,6 +56,22 @@ def test_a_restore_to_an_earlier_time_keeps_a_later_client_authority(
     assert exposure["settings"]["client_ca"] == authority.read_text()
 
 
+def test_a_restore_prefers_the_backups_authority_to_an_older_one_of_the_cluster(
+        c, store, start_cluster, program, tmp_path):  # noqa: F811
+    old, new = certify(tmp_path, "old"), certify(tmp_path, "new")
+    web = Web(c, program, "--client-ca", new)
+    await_backups(c, web.name)
+    wait_for(lambda: store.of_one("list", web.name).get("hostnames"), "the store to have the hostname")
+    c.dev("kill", *c.hosts)
+    standby = start_cluster(hosts=3, racks=3, lease_members=1)
+    standby.keel("vm", "create", web.name, program=program, http=8080, memory=128, expose=web.hostname,
+                 client_ca=old)
+    standby.keel("vm", "delete", web.name)
+    store.run("restore", web.name, into=standby, accept_repeats=True, exits=REFUSED)
+    [exposure] = standby.keel("vm", "hostnames")["hostnames"]
+    assert exposure["settings"]["client_ca"] == new.read_text()
+
+
 def test_a_replaced_original_is_restored_stopped_and_held(c, store, program, tmp_path):  # noqa: F811
     with Receiver(c, tmp_path) as receiver:
         receiver.add_outlets()

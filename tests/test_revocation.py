@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import time
 from contextlib import closing, suppress
+from hashlib import sha256
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -441,3 +442,22 @@ def test_a_restore_brings_back_the_revocations_of_its_own_authority(start_cluste
     other = successor_of(c, start_cluster)
     store.run("restore", "teller", "--suffix=-2", into=other, at=then, exits=REFUSED)
     assert other.keel("cert", "revoked")["revocations"] == []
+
+
+def test_a_restore_cuts_off_no_server_unasked(start_cluster):
+    c = start_cluster(hosts=3, racks=3, lease_members=1, backups=True)
+    store = Store(c.directory / "backup.key", c.directory / "backups")
+    create(c, "teller")
+    then = pay_and_back_up(c, "teller", 1)
+    c.keel("vm", "delete", "teller")
+    # As another cluster under this authority would have stored it.
+    der = ssl.PEM_cert_to_DER_cert((c.directory / "ca.pem").read_text())
+    (folder := store.folder / f"revoked-{sha256(der).hexdigest()}").mkdir()
+    line = json.dumps({"holder": "host:h3", "issued_until_ns": time.time_ns(), "keep": ""}) + "\n"
+    (folder / sha256(line.encode()).hexdigest()[:32]).write_text(line)
+
+    assert "host:h3" in store.run("restore", "teller", into=c, at=then, exits=REFUSED)["message"]
+    assert c.keel("cert", "revoked")["revocations"] == []
+    c.keel("cert", "revoke", "host:h3", keep=c.directory / "servers/h3/certificate.pem")
+    store.run("restore", "teller", into=c, at=then)
+    assert all(each["keep"] for each in c.keel("cert", "revoked")["revocations"])

@@ -122,6 +122,10 @@ Result<> check_other_servers(EveryHost& hosts, const Json& revocation) {
   });
 }
 
+bool is_server(const Identity& holder) {
+  return holder.role == Role::host || holder.role == Role::bank || holder.role == Role::etcd;
+}
+
 std::string target_of(const Revocation& revocation) {
   return fmt::format("/v1/revocations?holder={}&issued_until_ns={}&keep={}", url_escape(revocation.holder),
                      revocation.issued_until_ns, url_escape(revocation.kept));
@@ -134,8 +138,7 @@ Result<std::string> revoke_target(const Options& options) {
   if (!kept) return fail(Errc::invalid, "{}", kept.error().message);
   if (kept->holder() != holder->holder())
     return fail(Errc::invalid, "{} is a certificate of {}", options.keep, kept->holder());
-  const bool serves = holder->role == Role::host || holder->role == Role::bank || holder->role == Role::etcd;
-  if (serves && options.keep.empty() && !options.cut_off) {
+  if (is_server(*holder) && options.keep.empty() && !options.cut_off) {
     return fail(Errc::conflict,
                 "the hosts would stop talking to {}. Give it a new certificate and name that with --keep, or "
                 "add --cut-off",
@@ -229,9 +232,29 @@ Result<> restore_revocations(const Cli& cli, ApiClient& api, const std::string& 
   if (all.empty()) return {};
   const Result<Json> listed = api.get("/v1/hosts/-/revocations");
   KEEL_TRY(listed);
-  std::string present;
-  for (const Json& each : listed->at("revocations")) present += to_text(each) + '\n';
-  const std::set<Revocation> missing = host::lacking(all, host::revocations_in(present));
+  std::string present_lines;
+  for (const Json& each : listed->at("revocations")) present_lines += to_text(each) + '\n';
+  const std::set<Revocation> present = host::revocations_in(present_lines);
+  std::set<Revocation> missing;
+  // This cluster may have a server of that name, whose certificate only an operator can vouch for.
+  std::set<std::string> servers;
+  for (const Revocation& revocation : host::lacking(all, present)) {
+    const auto settles_it = [&](const Revocation& own) {
+      return own.holder == revocation.holder && own.issued_until_ns >= revocation.issued_until_ns;
+    };
+    if (!parse_holder(revocation.holder).map(is_server).value_or(false)) {
+      missing.insert(revocation);
+    } else if (std::ranges::none_of(present, settles_it)) {
+      servers.insert(revocation.holder);
+    }
+  }
+  if (!servers.empty()) {
+    return fail(
+        Errc::conflict,
+        "the backups' cluster had revoked certificates of {}. Run `keel cert revoke` for each, with --keep "
+        "for a certificate that it has here and that is safe, or else --cut-off. Then repeat this command",
+        printable(fmt::to_string(fmt::join(servers, ", "))));
+  }
   if (missing.empty()) return {};
   std::string target;
   for (const Revocation& revocation : missing) {

@@ -15,8 +15,13 @@ bool stays_ended(const DeviceState& state, const Environment& environment) {
          (policy == restart_policy::kOnFailure && *state.exit == GuestExit{});
 }
 
-bool has_had_requests(const DeviceState& state) {
-  return state.has_paged_clients() || state.replies.clients().size() > 0 || !state.open.empty();
+// Of a program that has never strayed.
+bool has_paid_for_requests(const DeviceState& state) {
+  const auto has_swaps = [](const auto& each) { return each.second.issued() > 0; };
+  const auto call = state.extensions.lower_bound({extension::kCall, ""});
+  const bool has_paid = std::ranges::any_of(state.streams, has_swaps) ||
+                        (call != state.extensions.end() && call->first.first == extension::kCall);
+  return has_paid && (state.has_paged_clients() || state.replies.clients().size() > 0 || !state.open.empty());
 }
 
 }  // namespace
@@ -34,7 +39,7 @@ std::string own_work_in(const DeviceState& state) {
   if (declaration == on_exit) return "it is declared safe to end only on exit";
   if (http_guest::port_in(environment) != 0) return "";
   // With no declaration, a program that reads the inbox itself has no port either.
-  if (declared::kind(environment).empty() && !declared::run(environment) && has_had_requests(state))
+  if (declared::kind(environment).empty() && !declared::run(environment) && has_paid_for_requests(state))
     return "";
   return declared::counts_as_job(environment) ? "it is a job that has not finished" : "it is a worker";
 }

@@ -12,7 +12,7 @@ const std::string kPort = "KEEL_HTTP_PORT=8080";
 const std::string kBetween = "KEEL_SAFE_TO_END=between-requests";
 
 TEST(OwnWork, OnlyAProgramThatAnswersRequestsOrStaysEndedHasNone) {
-  enum Past : uint8_t { nothing, requests, stray, tcp, success, failure };
+  enum Past : uint8_t { nothing, question, requests, stray, tcp, success, failure };
   struct Row {
     Environment environment;
     Past past;
@@ -20,6 +20,7 @@ TEST(OwnWork, OnlyAProgramThatAnswersRequestsOrStaysEndedHasNone) {
   };
   const std::vector<Row> rows{
       {{}, nothing, true},
+      {{}, question, true},
       {{}, requests, false},
       {{}, stray, true},
       {{}, success, false},
@@ -40,7 +41,8 @@ TEST(OwnWork, OnlyAProgramThatAnswersRequestsOrStaysEndedHasNone) {
   for (const Row& row : rows) {
     Journal journal;
     journal.record(Program{.environment = row.environment});
-    if (row.past == requests || row.past == stray) {
+    if (row.past >= question && row.past <= stray) {
+      if (row.past != question) journal.record(device::Learned{1});
       journal.record(device::Taken{1, {"east", 1}});
       journal.record(device::Replied{1, "done"});
     }

@@ -138,8 +138,9 @@ class Restore {
     return review().and_then([this] { return start(); });
   }
 
-  // Going back in time must not let in callers who have been shut out since. So a later authority for them
-  // stays, whether the store or this cluster has it.
+  // Going back in time must not let in callers who have been shut out since. So the newest backup's
+  // authority for them counts. This cluster's record may be far older, and counts only if the backups have
+  // none.
   Result<> take_hostnames() {
     const backup::Hostnames& hostnames = backup_.description->hostnames;
     if (hostnames.empty()) return {};
@@ -152,7 +153,15 @@ class Restore {
         // With no settings, a check gives those that the hostname has had under that VM's name.
         const Result<Json> had = expose(api_, vm, {{hostname}, Json::object()}, true, Exposing::only_check);
         if (!had && had.error().code != Errc::conflict) return pass_on(had);
-        if (had) keep_guards(had->at(0).at("settings"), settings);
+        if (!had) continue;
+        Json own = had->at(0).at("settings");
+        if (const std::string authority = settings.value("client_ca", ""); !authority.empty()) {
+          if (!is_blank(own.at("client_ca")) && own.at("client_ca") != authority)
+            line_.text += fmt::format(", with the backup's --client-ca for {}, where it had another",
+                                      printable(hostname));
+          own.erase("client_ca");
+        }
+        keep_guards(own, settings);
       }
       KEEL_TRY(
           expose(api_, request_.vm, {{hostname}, settings}, options_.accept_repeats, Exposing::for_real));
