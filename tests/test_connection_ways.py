@@ -13,6 +13,7 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.connections import RoutedNetwork, ip, tunnel
+from open_bugs import open_bug
 from test_files import PYTHON, console, python_root, write
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
@@ -20,6 +21,7 @@ from test_restart import REFUSED, keel
 pytestmark = pytest.mark.network_faults
 
 BANK = (RoutedNetwork.PEER, 9000)
+TCP_REPAIR = 19
 BATCH = b"pay\n" * 2000
 WAYS = list(itertools.product(["close", "shutdown", "both", "linger", "abort", "exit"], ["read", "unread"]))
 
@@ -76,6 +78,15 @@ if "report" in sys.argv:
     report.sendall(bytes(200_000))
     print("exits")
 os._exit(0)
+"""
+
+# It ends its batch when the bank says so.
+UPLOADER = """
+import socket, sys
+with socket.create_connection((sys.argv[1], 9000)) as bank:
+    bank.sendall(b"pay\\n")
+    bank.recv(1)
+print("closed")
 """
 
 # It tells the bank where it lives, and dials again whenever its connection ends.
@@ -209,6 +220,32 @@ def test_a_job_that_pays_a_closed_bank_and_exits_at_once_is_not_finished(cluster
         bank.accept()[0].close()
         cluster.wait_for_vm("till", lambda vm: vm["exit"] and not vm["has_paid"])
     assert any("lost 4 bytes" in loss for loss in losses(cluster)), losses(cluster)
+
+
+def test_a_job_whose_tunnel_is_stopped_before_its_streams_end_is_not_finished(cluster, bank, tmp_path):
+    with create_payer(cluster, tmp_path, "tunnel", UPLOADER) as way, bank.accept()[0] as connection:
+        assert connection.recv(99) == b"pay\n"
+        ip(f"rule add to {BANK[0]} ipproto tcp dport {BANK[1]} blackhole")
+        try:
+            connection.sendall(b"!")
+            wait_for(lambda: "closed" in console(cluster, "till"), "the close")
+            way.process.terminate()
+            cluster.wait_for_vm("till", lambda vm: vm["exit"] and not vm["has_paid"])
+        finally:
+            ip(f"rule del to {BANK[0]} ipproto tcp dport {BANK[1]} blackhole")
+    assert losses(cluster)
+
+
+@open_bug("from reading: a tunnel takes any failure of its socket for the peer's own abort", race=True)
+def test_a_job_whose_end_a_firewall_refuses_beyond_its_tunnel_is_not_finished(cluster, bank, tmp_path):
+    with create_payer(cluster, tmp_path, "tunnel", UPLOADER), bank.accept()[0] as connection:
+        assert connection.recv(99) == b"pay\n"
+        connection.sendall(b"!")
+        # In this mode a socket goes with no word, so the FIN meets the bare reset that a firewall would send.
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        connection.close()
+        cluster.wait_for_vm("till", lambda vm: vm["exit"] and not vm["has_paid"])
+    assert losses(cluster)
 
 
 def test_a_restart_during_the_drain_forgives_no_loss(cluster, bank, tmp_path):

@@ -10,4 +10,10 @@ Found by a tester (a model).
 
 **Test.** `Outside.TheEndOfAStreamIsWaitedForAndReportedLikeItsBytes`, and `Ending.AndOfAFinAfterBytesThatThePeerMayStillWaitFor`.
 
+**A hole in that fix.** Keel's own resets had the ACK flag too, so a FIN was not counted if its tunnel was stopped or its rule removed just then. Those resets are now bare.
+`test_a_job_whose_tunnel_is_stopped_before_its_streams_end_is_not_finished` and `NetworkDevice.AResetAfterTheGuestsFinDoesNotPassForThePeersOwn` show it.
+
+**Still open.** If a tunnel's own socket fails with only the FIN on its way, the relay cannot tell the guest whether that was the peer's doing. A firewall's reset there, or a quarter of an hour of silence, is not counted.
+`test_a_job_whose_end_a_firewall_refuses_beyond_its_tunnel_is_not_finished` shows it.
+
 **Cost.** A connection that has sent data to a peer that has since vanished delays the program's end by 30 s, and makes it unclean.

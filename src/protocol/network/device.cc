@@ -86,7 +86,9 @@ void Device::reset(const Ends& ends) {
     const tcp::Endpoint guest{connections_.owner().address, ends.port};
     const tcp::Endpoint peer{ends.peer, ends.peer_port};
     hold({connection.permit.tunnel, connection.edge}, {guest, peer, next, expected, tcp::kRst | tcp::kAck});
-    for_guest_.add_copy(tcp::Packet({peer, guest, expected, next, tcp::kRst | tcp::kAck}).bytes());
+    // With an ACK, the guest would take it that its peer had aborted, and had no need of the FIN.
+    const uint8_t flags = connection.has_sent_fin ? tcp::kRst : tcp::kRst | tcp::kAck;
+    for_guest_.add_copy(tcp::Packet({peer, guest, expected, next, flags}).bytes());
   }
   connections_.close(ends);
 }

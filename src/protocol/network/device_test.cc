@@ -603,6 +603,14 @@ TEST_F(NetworkDevice, AnAddressThatTheProgramKnowsNeverLeadsToAnotherName) {
   dial(bank);
 }
 
+TEST_F(NetworkDevice, AResetAfterTheGuestsFinDoesNotPassForThePeersOwn) {
+  accept_client();
+  emit({packet(kListener, kClient, kAck | tcp::kFin, "", 1000, 2000)});
+  rules_.listen.clear();
+  device().set_filter(Filter(rules_, 0, {}));
+  EXPECT_THAT(delivered(), ElementsAre(packet(kClient, kListener, kRst, "", 2000, 1001)));
+}
+
 TEST_F(NetworkDevice, NobodyElseCanSpeakOnATunnelsConnection) {
   attach(kTunnel, kNear);
   dial(kQueue);
