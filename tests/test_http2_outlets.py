@@ -12,6 +12,7 @@ import pytest
 
 from harness import wait_for
 from https_receiver import TOKEN, make_certificate, reconfigure
+from open_bugs import open_bug
 from test_http_outlets import Relay, program  # noqa: F401
 from test_restart import keel
 
@@ -94,6 +95,17 @@ def test_no_payment_is_the_first_to_learn_that_a_service_takes_only_http_1_1(ban
     place = bank.place("decline")
     assert bank.relay.call(place).verdict == (402,)
     assert [seen["version"] for seen in bank.arrivals(place)] == ["1.1"]
+
+
+@open_bug("a service that asks for HTTP/1.1 only at some paths, and declines the first payment", race=True)
+def test_a_refusal_counts_after_a_path_has_asked_for_http_1_1(bank):
+    place = bank.place(",".join(["http1"] + ["decline"] * 40))
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(bank.relay.call, place)
+        wait_for(lambda: call.done() or len(bank.arrivals(place)) > 2, "an answer or a third attempt")
+        for each in bank.relay.calls():
+            bank.give_up(each)
+        assert call.result().verdict == (402,)
 
 
 def test_no_call_waits_for_a_stream(bank):

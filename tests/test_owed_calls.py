@@ -9,6 +9,7 @@ import pytest
 import test_http_outlets as outlets
 from harness import wait_for
 from https_receiver import BREAK, Gate, reconfigure, response
+from open_bugs import open_bug
 from test_call_keys import crash, outcomes
 from test_http_outlets import MIB, Relay
 from test_owed_swaps import acknowledge, owed
@@ -69,6 +70,29 @@ def test_a_listed_429_is_tried_again_once_it_has_been_read(c, relay):
     assert [relay.call(place, key="rent").status for _ in range(2)] == [429, 201]
     crash(c, relay)
     assert outcomes(c, relay) == ["refused", "made"]
+
+
+@open_bug("a client's retry of a listed 429, and then a reconciler's fetch, which Keel cannot tell apart")
+def test_the_fetch_of_a_listed_429_is_not_sent_after_another_retry(c, relay):
+    place = relay.place(response(429))
+    assert relay.call(place, key="rent").status == 429
+    crash(c, relay)
+    assert [relay.call(place, key="rent").status for _ in ("retry", "fetch")] == [429, 429]
+
+
+@open_bug("a primary that is frozen for a few seconds, at an outlet without keys", race=True)
+def test_a_late_report_ends_a_calls_doubt(c, relay):
+    place = relay.place(gate := Gate())
+    relay.call_and_leave(place, key="rent")
+    primary = c.wait_until_protected(relay.name)["primary"]
+    c.dev("pause", primary)
+    try:
+        c.wait_for_vm(relay.name, lambda vm: vm["calls_in_doubt"], via=sorted(set(c.hosts) - {primary}))
+    finally:
+        c.dev("resume", primary)
+        gate.open()
+    wait_for(lambda: all(call["status"] for call in relay.calls()), "the late report")
+    assert relay.call(place, key="rent").status == 201
 
 
 def test_a_listed_refusal_whose_response_is_gone_keeps_its_status(c, relay):
