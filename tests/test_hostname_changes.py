@@ -76,6 +76,7 @@ def test_a_hostname_stays_with_a_vm_that_cannot_confirm_its_loss(blue, start):  
     with pytest.raises(CommandFailed) as unconfirmed:
         c.keel("vm", "unexpose", blue.name, blue.hostname)
     assert unconfirmed.value.code == UNKNOWN and "has not confirmed" in unconfirmed.value.output
+    assert c.call("POST", f"/v1/vms/{blue.name}/expose?hostname=new.example", via=["h1"]).status == 200
     taking = f"/v1/vms/{green.name}/expose?hostname={blue.hostname}&accept_repeats=true"
     refused = c.call("POST", taking, via=["h1"], patience=30)
     assert refused.status == 409 and b"has not confirmed that it has lost" in refused.body

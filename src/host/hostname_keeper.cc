@@ -52,17 +52,26 @@ void tell_vm(const Services& services, const Exposure& exposure, Callback<> done
 
 void change_hostname(const Services& services, const std::optional<Exposure>& last, const Exposure& next,
                      Callback<> done) {
-  services.hostnames.replace(last, next, [&services, done = std::move(done)](const Result<Exposure>& stored) {
-    if (!stored) return done(pass_on(stored));
-    tell_vm(services, *stored, [done, hostname = stored->hostname, vm = stored->vm](const Result<>& told) {
-      if (told || told.error().code == Errc::conflict) return done(told);
-      done(fail(
-          Errc::unknown,
-          "the change of {} is recorded, but {} has not confirmed it ({}), so a host that is cut from the "
-          "lease store may go by the old settings. Repeat the command once that VM has a primary",
-          hostname, vm, told.error().message));
-    });
-  });
+  // No host has an older record that leads there, and a new VM may take long to commit anything.
+  const bool is_new_to_vm = !last || last->vm_id != next.vm_id;
+  services.hostnames.replace(
+      last, next, [&services, is_new_to_vm, done = std::move(done)](const Result<Exposure>& stored) {
+        if (!stored) return done(pass_on(stored));
+        if (is_new_to_vm) {
+          tell_vm(services, *stored, [](const Result<>&) {});
+          return done({});
+        }
+        tell_vm(services, *stored,
+                [done, hostname = stored->hostname, vm = stored->vm](const Result<>& told) {
+                  if (told || told.error().code == Errc::conflict) return done(told);
+                  done(fail(
+                      Errc::unknown,
+                      "the change of {} is recorded, but {} has not confirmed it ({}), so a host that is cut "
+                      "from the "
+                      "lease store may go by the old settings. Repeat the command once that VM has a primary",
+                      hostname, vm, told.error().message));
+                });
+      });
 }
 
 void HostnameKeeper::tell_own_vms() {

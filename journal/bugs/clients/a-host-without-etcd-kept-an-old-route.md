@@ -8,6 +8,6 @@
 
 **Fix.** [The VM commits its hostnames' terms](../../decisions/calls/a-vm-commits-its-hostnames.md), and from level 10 refuses a request that came by an older record.
 
-**Cost.** `expose` and `unexpose` need the VM's primary. A hostname cannot leave a VM that has no quorum until that VM is deleted. A 403 waits for one read of etcd.
+**Cost.** Changing or ending a VM's hostname needs its primary. A hostname cannot leave a VM that has no quorum until that VM is deleted. A 403 waits for one read of etcd.
 
 **Tests.** tests/test_hostname_changes.py, and `Routes.*`.

@@ -17,5 +17,6 @@ A refused gateway asks the VM for the record. An error has no place for one but 
 - A change that loosens never reaches the VM, since the stale host refuses by itself. So a 403 or 404 first reads etcd, through another host if need be, by the detour that claims already use. That also finds a hostname's next VM when the last is deleted.
 - A stranger's request could wait in the inbox until a release that relies on the new authority took it. So waiting requests go back to their gateways at a change.
 - Under old terms a true repeat can seem to have other credentials, so the refusal comes before `key-mismatch`.
+- Waiting for the VM at a hostname's first exposure made `vm create --expose` fail on a loaded machine. No older record leads to that VM, so there is nothing to confirm, and it no longer waits.
 
 **Bounds.** A VM keeps 4 MiB of whole records. Beyond that it keeps only the edition, the list and the lifetime, and a refused host needs etcd. A copy keeps the names for `keel trace`, and ignores the terms, which name their VM's id.
