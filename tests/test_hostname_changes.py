@@ -96,4 +96,5 @@ def test_a_trace_finds_a_key_in_each_vm_that_its_hostname_has_led_to(blue, start
     assert blue.ask("/", None, key("k")).status == 200
     found = c.keel("trace", "--key", "k")["found"]
     assert {each["vm"] for each in found} == {blue.name, green.name, "copy"}, json.dumps(found)
-    assert all(each["gap"] for each in found)
+    wait_for(lambda: all(each["gap"] for each in c.keel("trace", "--key", "k")["found"]),
+             "each VM's host to warn of the others")

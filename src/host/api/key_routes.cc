@@ -65,13 +65,13 @@ std::vector<std::string> hostnames_of(const gateway::Hostnames& hostnames, const
   return own;
 }
 
-std::string gap_in_hostnames(const gateway::Hostnames& hostnames, const KeyTrace& trace) {
-  const gateway::Hostnames::Snapshot all = hostnames.snapshot();
+// This host's copy may not show yet where a hostname has gone.
+std::string gap_in_hostnames(const gateway::Hostnames& hostnames, const std::string& vm,
+                             const KeyTrace& trace) {
   for (const TracedRequest& request : trace.requests) {
-    const auto record = all->find(request.hostname);
-    if (record != all->end() && record->second->exposure.has_lost_keys)
-      return request.hostname +
-             " has passed from one VM to another while keys were live, and each knows only its own";
+    const auto exposure = hostnames.find(request.hostname);
+    if (!exposure || exposure->vm != vm || exposure->has_lost_keys)
+      return request.hostname + " may also have led to another VM, and each knows only its own keys";
   }
   return "";
 }
@@ -83,7 +83,7 @@ void trace(const Services& services, const Exchange& original) {
   on_holder(services, original, [&services, key](const Exchange& exchange) {
     const std::string& vm = exchange.names().vm;
     const auto reply = [&services, exchange, vm](KeyTrace found) {
-      if (found.gap.empty()) found.gap = gap_in_hostnames(services.hostnames, found);
+      if (found.gap.empty()) found.gap = gap_in_hostnames(services.hostnames, vm, found);
       exchange.reply(trace_json(vm, services.config.name, found));
     };
     services.node.trace_key(vm, key, hostnames_of(services.hostnames, vm),
