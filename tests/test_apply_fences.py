@@ -6,6 +6,7 @@ import pty
 import re
 import signal
 import subprocess
+import time
 from contextlib import closing, contextmanager
 
 import pytest
@@ -141,6 +142,7 @@ def test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_over
         with closing(connect(c, "h1")) as link:
             link.request("PUT", f"/v1/vms/{vm}?memory_mib=16", (BUILD / "guests/settle").read_bytes(),
                          {"Keel-Rollout": vm})
+            time.sleep(0.001 * 2 ** attempt)  # One of these falls between the check and the swap.
             store()
-            existed = vm in names(c)
+            existed = c.call("GET", f"/v1/vms/{vm}").status != 404
             assert existed or link.getresponse().status == 409
