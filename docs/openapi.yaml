@@ -1437,7 +1437,7 @@ paths:
                 properties: {host: {type: string}, boot: {$ref: "#/components/schemas/Id"}, time_ns: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /readyz:
-    get: {operationId: ready, summary: Whether the host votes and is not leaving, responses: *healthy}
+    get: {operationId: ready, summary: "Whether the host votes, is not leaving, and can pass packets if it has a TUN device", responses: *healthy}
 
 components:
   securitySchemes:

@@ -276,7 +276,7 @@ def a_guest_takes_no_requests(c):
 
 @fault("KeelTunDeviceFailing")
 def the_tun_device_was_never_made(c):
-    c.add_settings('\n[network]\ntun_device = "keel0"\n')
+    c.add_settings('\n[network]\ntun_device = "keel0"\n', check="/healthz")
 
 
 @fault("KeelCertificateExpiring")

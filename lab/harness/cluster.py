@@ -122,14 +122,14 @@ class Cluster:
     def gateway(self, host: str) -> str:
         return f"{self.ip(host)}:7402"
 
-    def add_settings(self, tables: str) -> None:
-        """Adds them to every host's keeld.toml, and restarts the hosts."""
+    def add_settings(self, tables: str, check: str = "/readyz") -> None:
+        """Adds them to every host's keeld.toml, restarts the hosts, and waits until they pass the check."""
         for host in self.hosts:
             with open(self.directory / "servers" / host / "keeld.toml", "a") as settings:
                 settings.write(tables)
         self.dev("restart", *self.hosts)
         for host in self.hosts:
-            wait_for(lambda: self.call("GET", "/readyz", via=[host]).status == 200, f"{host} to be ready")
+            wait_for(lambda: self.call("GET", check, via=[host]).status == 200, f"{host} to be ready")
 
     def clone(self, host: str, **options: object) -> Json:
         """Takes the options of `keel dev clone`. Gives the new server, with the `fault` that made it."""

@@ -133,7 +133,7 @@ void add_condition(Registry& out, const Readings& readings) {
       readings.vms_with_hosts_down);
   put(gauges(out, "keel_lease_store_needs_rebuild", "1 if the lease store has gone back or was emptied."), {},
       readings.lease_store_needs_rebuild);
-  put(gauges(out, "keel_ready", "1 while /readyz answers 200."), {}, readings.ready);
+  put(gauges(out, "keel_ready", "1 while the host votes and is not leaving."), {}, readings.ready);
   put(gauges(out, "keel_lease_store_ok", "1 if the lease store answers."), {}, readings.lease_store_ok);
   put(gauges(out, "keel_lease_store_alarm", "1 if etcd has raised an alarm."), {},
       readings.lease_store_alarmed);

@@ -44,8 +44,6 @@ constexpr Duration kEventGathering = 30ms;  // Events come in groups, which then
 Result<> readiness(const Services& services, const HostReport& report) {
   if (!report.trouble.empty()) return fail(Errc::unavailable, "{}", report.trouble);
   if (report.leaving) return fail(Errc::unavailable, "shutting down");
-  if (const std::string trouble = services.edge.status().tun_trouble; !trouble.empty())
-    return fail(Errc::unavailable, "{}", trouble);
   if (!services.control.registered()) return fail(Errc::unavailable, "not yet registered in the lease store");
   return {};
 }
@@ -78,6 +76,9 @@ void check_contact(const Services& services, const Exchange& exchange, const std
 void ready(const Services& services, const Exchange& exchange, const std::shared_ptr<Time>& contact) {
   if (const Result<> verdict = readiness(services, services.node.report()); !verdict)
     return exchange.refuse(verdict.error());
+  // The metric leaves these out, since such a host still runs its VMs.
+  if (const std::string trouble = services.edge.status().tun_trouble; !trouble.empty())
+    return exchange.refuse(fail(Errc::unavailable, "{}", trouble));
   services.config.tun_device.empty() ? health(services, exchange)
                                      : check_contact(services, exchange, contact);
 }
