@@ -800,7 +800,9 @@ Result<> Inbox::assign_client(const std::string& client, const std::string& owne
   if (known != nullptr && known->owner == owner) return {};
   // A name that is not there may have been retired, and have left its floor with any owner.
   const Floor retired = known == nullptr ? clients().highest_inherited() : Floor();
-  const bool needs_floor = retired > floor_of(client, owner);
+  // The ownerless floor binds a name only while it is unknown, so it is no substitute.
+  const bool needs_floor = retired > std::max(clients().inherited_by(owner),
+                                              inbox_notes::forgotten_floor(journal_.state(), client));
   if (Result<> room = check_room_for_floors(needs_floor ? 1 : 0); !room) return room;
   return check_at_rest(client).map([&] {
     if (needs_floor) inbox_notes::raise_forgotten_floor(journal_, client, retired);
