@@ -5,7 +5,8 @@ import subprocess
 from harness import BUILD
 from open_bugs import open_bug
 
-HEADERS = "".join(f"#include <{name}.h>\n" for name in "net/if sys/ioctl sys/mman sys/wait unistd".split())
+HEADERS = "".join(f"#include <{name}.h>\n"
+                  for name in "net/if string sys/ioctl sys/mman sys/shm sys/wait unistd".split())
 
 # One worker's mappings fit beside the first's guard pages, but not all four's. Any call may be refused.
 CROWD = """
@@ -38,6 +39,29 @@ int main(void) {
 }
 """
 
+# No two processes ever hold more than 16 MiB between them.
+SCRIBBLER = """
+int main(void) {
+  const size_t size = 16 << 20;
+  char* area = mmap(0, 2 * size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  int idle[2];
+  if (pipe(idle) != 0) return 2;
+  if (fork() == 0) return close(idle[1]) + read(idle[0], area, 1);
+  if (fork() == 0) return !memset(area, 1, size);
+  wait(0);
+  memset(area + size, 2, size);
+}
+"""
+
+READER = """
+int main(void) {
+  const int id = shmget(IPC_PRIVATE, 4096, 0600);
+  void* segment = shmat(id, 0, SHM_RDONLY);
+  shmctl(id, IPC_RMID, 0);
+  return mprotect(segment, 4096, PROT_READ | PROT_WRITE) == 0;
+}
+"""
+
 
 def run_in_vm(folder, source):
     subprocess.run(["cc", "-static", "-xc", "-o", folder / "app", "-"], input=HEADERS + source, text=True,
@@ -57,3 +81,14 @@ def test_no_switch_of_processes_finds_the_page_table_full(tmp_path):
 def test_interfaces_are_listed_or_the_refusal_is_named(tmp_path):
     done = run_in_vm(tmp_path, LISTER)
     assert done.returncode == 0 or "refused" in done.stdout, done.stdout
+
+
+@open_bug("what an ended child wrote takes memory while another child lives")
+def test_an_ended_childs_memory_comes_back_beside_other_children(tmp_path):
+    done = run_in_vm(tmp_path, SCRIBBLER)
+    assert done.returncode == 0, done.stdout
+
+
+@open_bug("mprotect makes a segment writable that was attached with SHM_RDONLY")
+def test_a_segment_that_is_attached_for_reading_stays_so(tmp_path):
+    assert run_in_vm(tmp_path, READER).returncode == 0
