@@ -18,6 +18,10 @@ TEST_P(Signals, AKilledProcessUsesUpNoWake) {
 
 TEST_P(Signals, ATimerLosesNeitherItsSignalNorAPeriod) { EXPECT_EQ(expect_as_on_linux("timer-signals"), 0); }
 
+TEST_P(Signals, ADeletedTimerLeavesNoSignal) {
+  EXPECT_EQ(run_in_vm("deleted-timers", 0).console, "from = 3\ndone\n");
+}
+
 TEST_P(Signals, ASignalFileSaysHowAChildEnded) { EXPECT_EQ(expect_as_on_linux("childs-signal"), 0); }
 
 TEST_P(Signals, ASignalFileShowsOnlyTheCallersSignals) { EXPECT_EQ(expect_as_on_linux("workers-signal"), 0); }

@@ -103,7 +103,7 @@ struct ProcessTimers {
                         send_signal(signal_info(SIGALRM, SI_KERNEL), process);
                       }};
   std::map<int, SignalTimer> created;
-  int last_id = -1;  // Not the lowest free one, since a deleted timer's signal may still be pending.
+  int last_id = -1;  // As in Linux, an id is not soon used again.
 };
 
 namespace {
@@ -175,7 +175,22 @@ int64_t sys_timer_gettime(int id, User<itimerspec> setting) {
 
 int64_t sys_timer_getoverrun(int id) { return signal_timer(id).overruns; }
 
-int64_t sys_timer_delete(int id) { return timers().created.erase(id) > 0 ? 0 : -EINVAL; }
+// Each timer has a place of its own among the pending signals, so deleted ones would add up without a bound.
+void drop_signal_of(int id) {
+  const auto is_its = [id](const siginfo_t& info) {
+    return info.si_code == SI_TIMER && info.si_timerid == id;
+  };
+  std::erase_if(current_process().pending, is_its);
+  for (const auto& [number, thread] : all_threads()) {
+    if (thread->process.get() == &current_process()) std::erase_if(thread->signals.pending, is_its);
+  }
+}
+
+int64_t sys_timer_delete(int id) {
+  if (timers().created.erase(id) == 0) return -EINVAL;
+  drop_signal_of(id);
+  return 0;
+}
 
 class TimerFile final : public File {
  public:
@@ -241,7 +256,8 @@ void note_timer_signal_taken(const siginfo_t& info) {
 }
 
 void delete_created_timers() {
-  if (current_process().timers) timers().created.clear();
+  if (!current_process().timers) return;
+  while (!timers().created.empty()) sys_timer_delete(timers().created.begin()->first);
 }
 
 }  // namespace keel::kernel

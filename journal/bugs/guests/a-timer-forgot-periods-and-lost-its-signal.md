@@ -8,4 +8,6 @@
 
 **Fix.** Each timer has a place of its own among the pending signals, where its expiries add up. `timer_getoverrun` gives the count of the signal that was last taken. Ids come from a counter. A running guest keeps its kernel until its next restart.
 
-**Test.** `Signals.ATimerLosesNeitherItsSignalNorAPeriod`, which compares with Linux.
+The first fix left a deleted timer's signal pending. A second tester (a model) found that five such timers then left five signals, and that nothing bounded the list. `timer_delete` and `exec` now drop the signal.
+
+**Test.** `Signals.ATimerLosesNeitherItsSignalNorAPeriod`, which compares with Linux, and `Signals.ADeletedTimerLeavesNoSignal`.

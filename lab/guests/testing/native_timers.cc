@@ -66,6 +66,18 @@ void timer_signals(uint64_t) {
   timer_delete(periodic);
 }
 
+// Only for a VM, since older releases of Linux keep such a signal.
+void deleted_timers(uint64_t) {
+  const sigset_t set = blocked(SIGUSR1);
+  for (int value = 1; value <= 5; ++value) {
+    const timer_t timer = start_timer(SIGUSR1, value, 0);
+    sleep_periods(2);
+    if (value != 3) timer_delete(timer);
+  }
+  const timespec no_time{};
+  for (siginfo_t info; sigtimedwait(&set, &info, &no_time) > 0;) show("from", info.si_value.sival_int);
+}
+
 void childs_signal(uint64_t) {
   const sigset_t set = blocked(SIGCHLD);
   const int signals = signalfd(-1, &set, 0);
@@ -81,6 +93,7 @@ void childs_signal(uint64_t) {
   }
 }
 
-const Scenarios kScenarios{{"timer-signals", timer_signals}, {"childs-signal", childs_signal}};
+const Scenarios kScenarios{
+    {"timer-signals", timer_signals}, {"deleted-timers", deleted_timers}, {"childs-signal", childs_signal}};
 
 }  // namespace
