@@ -208,16 +208,24 @@ std::vector<Member> Membership::with_fitter_host(bool taking_over) {
   });
   if (seat == members.end() || seat->host == context_.self() || (taking_over && !seat->out)) return members;
 
-  // Between two that are well, the goal decides.
+  const auto has_every_commit = [&](const HostId& host) {
+    return group_.followers().at(host).feeder->vote() >= group_.committed();
+  };
+  // Between two that are well, the goal decides. While nothing commits, none can apply its log, and so even
+  // a fast one looks slow.
   const auto merit = [&](const HostId& host) {
     const Fitness fitness = group_.fitness(host);
-    return std::pair(fitness, fitness == Fitness::well && host == stand_in->seat);
+    return std::pair(fitness, (fitness == Fitness::well && host == stand_in->seat) ||
+                                  (fitness == Fitness::slow && has_every_commit(host)));
   };
   const HostId& best = merit(stand_in->seat) >= merit(stand_in->host) ? stand_in->seat : stand_in->host;
   const auto present = group_.is_member(seat->host) ? merit(seat->host) : std::pair(Fitness::stalled, false);
   const bool filling = group_.fitness(best) == Fitness::filling;
+  // One that is filling counts for nothing, so the change would wait for a backup that lacks some commit.
   const auto others_vote = [&](const Member& member) {
-    return &member == &*seat || (!member.out && group_.votes(member));
+    if (&member == &*seat) return true;
+    if (member.out || !group_.votes(member)) return false;
+    return member.host == context_.self() || has_every_commit(member.host);
   };
   if (merit(best) <= present || (filling && !std::ranges::all_of(members, others_vote))) return members;
   fitter_since_ = since;
