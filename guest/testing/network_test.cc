@@ -188,6 +188,17 @@ TEST_F(GuestNetwork, NoTwoOpenConnectionsSeemToHaveTheSameEnds) {
   EXPECT_NE(listener->accept()->remote->port, first->remote->port);
 }
 
+TEST_F(GuestNetwork, ButAResetFreesAConnectionsEnds) {
+  const SocketPointer listener = listen();
+  for (int count = 0; count < 2; ++count) {
+    socket = std::make_shared<Socket>(AF_INET, 0);
+    ASSERT_EQ(socket->bind(loopback(kPort + 1)), 0);
+    ASSERT_EQ(socket->connect(loopback(kPort)), 0);
+    set_option(SOL_SOCKET, SO_LINGER, linger{1, 0});
+    socket.reset();
+  }
+}
+
 TEST_F(GuestNetwork, ABurstBeyondTheBacklogIsQueuedAndLaterSynsWait) {
   const SocketPointer listener = listen(0);
   for (int count = 0; count < 300; ++count)

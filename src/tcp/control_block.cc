@@ -15,8 +15,8 @@ constexpr int kSynAckTries = 5;
 constexpr int kLingerPeriods = 4;
 constexpr Duration kTimeWaitPeriod = 60s;
 constexpr Duration kFinWaitPeriod = 15s;
-// About 3 s. The peer may be waiting to write, and only the reset can tell it that nobody reads.
-constexpr int kWindowProbesOfAbort = 3;
+// With no progress. The peer may be waiting to write, and only the reset can tell it that nobody reads.
+constexpr Duration kAbortWaits = 3s;
 // A path may drop large packets and send no ICMP. So after so many timeouts in a row, it is tried with less.
 constexpr std::array<std::pair<int, size_t>, 2> kBlackHoleSteps{{{4, 1280}, {6, kLeastMtu}}};
 constexpr Duration kPathMtuLife = 10min;  // RFC 1191, 6.3.
@@ -103,24 +103,27 @@ void ControlBlock::abort() {
   KEEL_ASSERT(hold_ == Hold::awaited || hold_ == Hold::held);
   hold_ = Hold::aborted;
   user_ = nullptr;
+  patience_.reset();
   stir();
 }
 
 // True if the connection is closed, for this or any other reason. Linux has sent a write by the time of the
 // next call. Here it may wait for a flush and a commit, and be lost in a failover, so the reset waits for its
-// ACK.
+// ACK. But programs also abort to cancel a request that is stuck, and then make it again. So what was stuck
+// is dropped at once, and no timer repeats anything.
 bool ControlBlock::carry_out_abort() {
   if (hold_ == Hold::aborted) {
     receiver_.discard_unread();
-    const bool owes_more = opened_ && (!sender_.all_acknowledged() || receiver_.owes_confirmation());
+    const bool was_stuck = sender_.timeouts() > 0 || sender_.answered_window_probes() > 0;
+    const bool owes_more =
+        opened_ && !was_stuck && (!sender_.all_acknowledged() || receiver_.owes_confirmation());
     if (!owes_more && state_ != State::time_wait) fail_with_reset(Failure::aborted);
   }
   return state_ == State::closed;
 }
 
 bool ControlBlock::has_probed_enough() const {
-  const std::optional<int> most = hold_ == Hold::aborted ? kWindowProbesOfAbort : options_.window_probes;
-  return most && sender_.answered_window_probes() >= *most;
+  return options_.window_probes && sender_.answered_window_probes() >= *options_.window_probes;
 }
 
 void ControlBlock::finish(std::optional<Failure> failure) {
@@ -206,10 +209,13 @@ Time ControlBlock::quiet_deadline() const {
 
 Time ControlBlock::deadline() const {
   if (state_ == State::closed) return kNoDeadline;
-  return std::min({quiet_deadline(), sender_.deadline(), receiver_.deadline(), patience_.deadline()});
+  const Time repeats_at = hold_ == Hold::aborted ? kNoDeadline : sender_.deadline();
+  return std::min({quiet_deadline(), repeats_at, receiver_.deadline(), patience_.deadline()});
 }
 
 bool ControlBlock::is_out_of_patience(Time now) {
+  if (hold_ == Hold::aborted && !sender_.all_acknowledged())
+    return patience_.runs_out(kAbortWaits - Patience::kAllowance, sender_.unacknowledged(), now);
   const bool is_probing = quiet_periods_ > 0 && !is_lingering();
   if (options_.user_timeout && (!opened_ || !sender_.all_acknowledged() || is_probing))
     return patience_.runs_out(*options_.user_timeout, opened_ ? sender_.unacknowledged() : 0, now);
@@ -220,7 +226,7 @@ bool ControlBlock::is_out_of_patience(Time now) {
 void ControlBlock::run_timers(Time now) {
   if (carry_out_abort()) return;
   if (is_out_of_patience(now)) return fail_with_reset(Failure::timed_out);
-  if (now >= sender_.deadline()) {
+  if (hold_ != Hold::aborted && now >= sender_.deadline()) {
     const Sender::Outcome outcome = sender_.run_timers(now, !options_.user_timeout);
     const bool probes = outcome == Sender::Outcome::probes_window;
     if (outcome == Sender::Outcome::gives_up || (probes && has_probed_enough()))

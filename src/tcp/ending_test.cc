@@ -192,7 +192,25 @@ TEST_F(Ending, AnAbortResetsOnlyOnceThePeerHasWhatWasWrittenEvenAfterAFailover) 
   EXPECT_TRUE(users.losses.empty());
 }
 
-TEST_F(Ending, SoDoesACloseAfterWhichBytesCome) {
+// Its program may make the request again on another connection, so the first must not arrive after that.
+TEST_F(Ending, ButNoTimerRepeatsWhatAnAbortHasCancelled) {
+  write(5);
+  wait();
+  EXPECT_EQ(out(), segments(1, 6));
+  user()->abort();
+  EXPECT_EQ(out(), Lines{"R 6 ack 1"});
+
+  ++ends.local.port;
+  establish();
+  write(5);
+  user()->abort();
+  Lines sent = out();
+  while (sent.empty()) wait(), sent = out();
+  EXPECT_EQ(sent, Lines{"R 6 ack 1"});
+  EXPECT_EQ(users.losses, (std::vector<size_t>{5, 5}));
+}
+
+TEST_F(Ending, TheResetAlsoWaitsAtACloseAfterWhichBytesCome) {
   write(5);
   user()->close();
   out();

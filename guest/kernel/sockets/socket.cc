@@ -187,6 +187,7 @@ void Socket::send_end() {
 
 void Socket::receive_reset() {
   if (std::exchange(finished_, true)) return;
+  if (is_tcp()) name_hold_.reset();  // Its ends are free again.
   error_ = got_end_ ? EPIPE : ECONNRESET;
   read_shut_ = write_shut_ = true;
   changed.wake();

@@ -212,7 +212,8 @@ int64_t sys_setsockopt(int descriptor, int level, int name, uint64_t address, so
   if (option == nullptr) return refuse_option(level, name);
   if (size < least_size(*option) || size > kPageSize) return -EINVAL;
   std::string value(readable(address, size));
-  if (value.size() < sizeof(int)) value.resize(sizeof(int));  // IP's may be one byte.
+  if (value.size() < sizeof(int)) value.resize(sizeof(int));                         // IP's may be one byte.
+  if (level == SOL_SOCKET && name == SO_RCVLOWAT && value == bytes_of(0)) return 0;  // Linux takes it for 1.
   if (option->use == off_only) return value == bytes_of(option->first) ? 0 : refuse_option(level, name);
   socket.options[{level, name}] = std::move(value);
   if (option->use == obeyed) socket.note_new_option();

@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** `connect` took ports in turn, and recorded none. Two operators' tunnels could also choose the same port, and both seem to come from 127.0.0.1.
 
-**Fix.** A connection from loopback holds its ends until both sockets are closed, and a later one takes another port.
+**Fix.** A connection from loopback holds its ends until both sockets are closed or it is reset, and a later one takes another port.
 
 **Test.** `GuestNetwork.NoTwoOpenConnectionsSeemToHaveTheSameEnds`.
 

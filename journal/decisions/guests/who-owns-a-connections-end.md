@@ -12,8 +12,8 @@ The rule that was missing: what a write or an acknowledgement has accepted is de
 | Send once what the windows allow, and then reset, as Linux in effect does | The packets wait for a commit. If the primary dies just after that, they never leave, and no connection is left to repeat them. The bytes would also count as lost although they mostly arrive |
 | **Deliver until all is acknowledged, and then reset** | It holds through a failover, and the loss that it reports is a real one |
 
-The second needs a bound, since a peer may read only after it has written all. It gives up after three answered probes of a shut window, which is about 3 s. Linux would have dropped those bytes at once.
-Silence gets the usual 15 tries.
+The second needs a bound, since a peer may read only after it has written all. It gives up after 3 s without progress.
+The first version gave silence the usual 15 tries. That was wrong: programs also abort to cancel a request, and [a late repeat paid twice](../../bugs/connections/an-aborted-payment-arrived-later.md).
 
 ## A tunnel that cannot pass bytes on
 
