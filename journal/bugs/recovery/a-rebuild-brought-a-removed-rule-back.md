@@ -6,8 +6,9 @@ Found by a tester (a model).
 
 **Cause.** A replica noted rules only when they differed from its note, and a new one began with none. So nothing said that there had been none since a later revision.
 
-**Fix.** Each promise notes the record's rules and revision, in the write that it makes anyway. A replica from an earlier release that has no note makes one at the first record that it sees.
+**Fix.** Each promise notes the record's rules and revision, in the write that it makes anyway.
+A first version also had any replica without a note write one. That cost each new VM a write, which shifted the simulator's timing, and two of the five cases of `BesideASlowBackup` then took over their 5 s. The write was needless and is gone, but why that scenario is so close to its limit was not traced.
 
-**Cost, and what is left.** One small write for each such replica after the upgrade.
+**Cost, and what is left.** None. A replica that joined under 0.7.0 gets its note only at the VM's next move or failover, which a rolling upgrade brings about.
 
 **Test.** `test_a_removed_rule_stays_removed_although_all_replicas_are_new`.
