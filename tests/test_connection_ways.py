@@ -330,3 +330,13 @@ def test_a_host_that_can_pass_no_packet_is_not_ready(cluster, routed):
     ip(f"link delete keel-{first}")
     cluster.dev("partition", second)
     wait_for(lambda: ready_hosts() == set(rest), "two hosts to say so")
+
+
+@open_bug("a tester's rollout failed, and its old release had no tunnel left", race=True)
+def test_a_tunnel_outlives_a_rule_that_a_failed_rollout_takes_away_for_a_moment(cluster, bank, tmp_path):
+    with create_payer(cluster, tmp_path, "tunnel", READER) as way:
+        with bank.accept()[0] as connection:
+            cluster.keel("vm", "set", "till", "--connect", "other.example:9000")
+            read_to_end(connection)
+        cluster.keel("vm", "set", "till", "--connect", "{}:{}".format(*BANK))
+        assert way.process.poll() is None
