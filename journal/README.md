@@ -114,6 +114,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Packets on the hosts, and tunnels](decisions/guests/packets-on-the-hosts.md)
 - [When a program with TCP connections ends](decisions/guests/ends-of-connections.md)
 - [The speed of a guest's connections](decisions/guests/speed-of-connections.md)
+- [Giving a guest's memory back](decisions/guests/giving-memory-back.md)
+- [Who owns a connection's end](decisions/guests/who-owns-a-connections-end.md)
 
 ### Requests in, swaps and calls out
 
@@ -132,6 +134,9 @@ one replaced. The [manual](../README.md) describes today's product.
 - [A client that is right about what happened](decisions/calls/python-client.md)
 - [The gateway](decisions/calls/the-gateway.md)
 - [OAuth](decisions/calls/oauth.md)
+- [A call that was read can be owed again](decisions/calls/a-read-call-can-be-owed-again.md)
+- [A VM commits its hostnames](decisions/calls/a-vm-commits-its-hostnames.md)
+- [Only proof says that a call was not sent](decisions/calls/only-proof-says-not-sent.md)
 
 ### Programs' restarts, releases and files
 
@@ -150,6 +155,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Going back asks about the guest's files](decisions/releases/going-back-asks.md)
 - [A program without a port is a job](decisions/releases/jobs-by-default.md)
 - [A program that has paid is ended only by its declaration](decisions/releases/safe-to-end.md)
+- [Rules and terms belong to a release](decisions/releases/rules-and-terms-belong-to-a-release.md)
 
 ### Operations
 
@@ -166,6 +172,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [A folder of backups is marked, and the hosts can prove that it is theirs](decisions/operations/a-store-is-marked.md)
 - [Old hosts go, and their data stays](decisions/operations/old-hosts.md)
 - [Finding a payment, and one VM for each member bank](decisions/operations/a-fleet-for-one-person.md)
+- [Setting a backup aside](decisions/operations/setting-a-backup-aside.md)
+- [What a bulk accept may free](decisions/operations/what-a-bulk-accept-may-free.md)
 
 ## Measurements
 
@@ -218,3 +226,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Ten programs against the rule for ending](testing/ten-programs-against-the-rule-for-ending.md)
 - [A newcomer's trial of 0.7.0](testing/a-newcomers-trial.md)
 - [The hunt for Go's exit code 2, and the sanitizers before 0.7.0](testing/the-hunt-for-gos-exit-code-2.md)
+- [Four mutations that escaped](testing/four-mutations-that-escaped.md)

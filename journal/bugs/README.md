@@ -21,6 +21,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A program started on an owed list that nobody had acknowledged](swaps/a-program-started-on-an-owed-list.md)
 - [A program that crashed with its memory full lost its last swaps](swaps/full-program-lost-its-last-swaps.md)
 - [A read between two legs of a transfer passed for idleness](swaps/a-read-between-two-legs-passed-for-idle.md)
+- [A reconciler was not told which connection had lost bytes](swaps/a-reconciler-was-not-told-of-lost-bytes.md)
 - [A restart between two tries of a call made a swap unknown to its service](swaps/swap-between-two-tries-was-made-unknown.md)
 - [A restart did not wait for a payer that gave other calls up](swaps/a-payer-that-gave-other-calls-up-was-not-awaited.md)
 - [A restart paid held swaps whose callers had given up](swaps/held-swaps-were-paid-when-callers-gave-up.md)
@@ -44,13 +45,23 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Swaps that the kernel had accepted were dropped](swaps/accepted-swaps-were-dropped.md)
 - [The first look-up of a name came too late](swaps/the-first-look-up-came-too-late.md)
 - [The first process lost its range of numbers](swaps/the-first-process-lost-its-range.md)
+- [The next program without a port got its predecessor's outcomes](swaps/the-next-program-got-its-predecessors-outcomes.md)
 
 ## Clients, requests and replies
 
+- [A control character hid a response](clients/a-control-character-hid-a-response.md)
+- [A host without etcd kept an old route](clients/a-host-without-etcd-kept-an-old-route.md)
+- [A late try paid after its key was called unused](clients/a-late-try-paid-after-its-key-was-called-unused.md)
+- [A lowered credit cut clients off](clients/a-lowered-credit-cut-clients-off.md)
 - [A paid request was said not to have run](clients/a-paid-request-was-said-not-to-have-run.md)
+- [A program could say that nothing had run](clients/a-program-could-say-that-nothing-had-run.md)
+- [A resumed session was never asked for its certificate](clients/a-resumed-session-was-never-asked-for-its-certificate.md)
 - [A retired name ran again for another holder](clients/a-retired-name-ran-again-for-another-holder.md)
 - [A short stall collapsed a VM with keyed clients](clients/a-short-stall-collapsed-a-vm-with-keyed-clients.md)
 - [A trace said "not run" without proof](clients/a-trace-said-not-run-without-proof.md)
+- [A UUID as a key closed the Python journal](clients/a-uuid-key-closed-the-python-journal.md)
+- [A waiting request kept the old no-effect list](clients/a-waiting-request-kept-the-old-no-effect-list.md)
+- [Clients behind one address never got a connection](clients/clients-behind-one-address-never-got-a-connection.md)
 - [HAProxy dropped the only hosts that could serve](clients/haproxy-dropped-the-only-hosts-that-could-serve.md)
 - [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
 - [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
@@ -92,8 +103,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Large replies that follow a small one are forgotten at a failover](clients/large-replies-after-a-small-one-are-forgotten.md)
 - [Later replies pushed a request out](clients/later-replies-pushed-a-request-out.md)
 - [No answer ever came over a slow line](clients/client-on-a-slow-line.md)
+- [One address filled a small room for keys](clients/one-address-filled-a-small-room-for-keys.md)
 - [One caller could take a host's connections and memory](clients/one-caller-took-a-whole-host.md)
+- [One caller took all streams, or all memory](clients/one-caller-took-all-streams-or-all-memory.md)
 - [One crash lost a key's age](clients/one-crash-lost-a-keys-age.md)
+- [One long header cut off other requests](clients/one-long-header-cut-off-other-requests.md)
 - [Python's `call` repeated a copy](clients/a-python-call-repeated-a-copy.md)
 - [Replies to another name pushed an unread one out](clients/another-names-replies-pushed-one-out.md)
 - [The journal's file held nothing after a crash, and a backup dropped its lock](clients/journal-file-lacks-requests.md)
@@ -137,6 +151,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A silent host had the lease store to itself](failover/a-silent-host-had-the-lease-store-to-itself.md)
 - [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
 - [A slow etcd kept a VM on a narrow link](failover/a-slow-etcd-kept-a-vm-on-a-narrow-link.md)
+- [A stand-in that was still filling was proposed beside a slow backup](failover/a-filling-stand-in-was-proposed-beside-a-slow-backup.md)
 - [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
 - [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
 - [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
@@ -146,6 +161,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Equal loss on all links deposed primaries](failover/equal-loss-deposed-primaries.md)
 - [Every link seemed 100 ms slow](failover/every-link-seemed-100-ms-slow.md)
 - [No repair came for a second lost backup, or past a controller's broken link](failover/repair-that-never-came.md)
+- [One client stalled the core](failover/one-client-stalled-the-core.md)
 - [One slow answer called a stand-in](failover/one-slow-answer-called-a-stand-in.md)
 - [One very slow backup silenced a guest for seconds](failover/a-very-slow-backup-silenced-a-guest.md)
 - [Readers of status prevented a failover](failover/status-readers-prevented-failover.md)
@@ -184,6 +200,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A sweep that was behind silenced every VM of its host](storage/sweep-holds-every-vm.md)
 - [After a restart on a full XFS, a store could not use its reserve](storage/a-restart-on-a-full-xfs-lost-the-reserve.md)
 - [An unmounted volume kept its old store](storage/an-unmounted-volume-kept-its-old-store.md)
+- [Cleaning stops the log for a whole sweep](storage/cleaning-stops-the-log-for-a-whole-sweep.md)
 - [Deleting the room for a start took the disk out of service](storage/deleting-the-room-for-a-start-failed-the-disk.md)
 - [Mended damage returned at the next start](storage/mended-damage-returned-at-the-next-start.md)
 - [One bad page disowned a replica](storage/one-bad-page-disowned-a-replica.md)
@@ -191,6 +208,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [One leaf was lost on both hosts](storage/one-leaf-was-lost-on-both-hosts.md)
 - [One refilled VM set a late volume aside](storage/one-refilled-vm-set-a-late-volume-aside.md)
 - [Read errors that came and went ended a VM](storage/read-errors-that-came-and-went-ended-a-vm.md)
+- [Small writes filled a store with patches](storage/small-writes-filled-a-store-with-patches.md)
 - [The doubt about lost roots was forgotten](storage/doubt-about-lost-roots-was-forgotten.md)
 - [The scrub missed keys, roots and the last VMs](storage/the-scrub-missed-keys-roots-and-last-vms.md)
 - [Two bad bits in recent logs cost commits](storage/two-bad-bits-in-recent-logs.md)
@@ -205,6 +223,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [`vm recover` gave up on a passing read error](recovery/recover-gave-up-on-a-passing-read-error.md)
 - [`vm recover` refused the plan that it had just shown](recovery/recover-refused-the-plan-that-it-had-shown.md)
 - [`vm recover` waited for ever for a damaged survivor](recovery/recover-waited-for-a-damaged-survivor.md)
+- [A bulk accept freed a batch in mid-run](recovery/a-bulk-accept-freed-a-batch.md)
 - [A copy forgot the hosts that its original had given up](recovery/a-copy-forgot-the-given-up-hosts.md)
 - [A copy from before the first call was not held](recovery/a-copy-from-before-the-first-call-was-not-held.md)
 - [A copy of a copy ran with nothing to accept](recovery/second-copy-runs-unaccepted.md)
@@ -217,7 +236,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A halted original was paused for good by the next power cut](recovery/halted-original-wedges.md)
 - [A lost host that nobody remembered blocked a second rebuild](recovery/a-forgotten-lost-host-blocked-a-rebuild.md)
 - [A paused VM was not exported if its primary was down](recovery/paused-vm-is-not-exported.md)
+- [A rebuild brought a removed TCP rule back](recovery/a-rebuild-brought-a-removed-rule-back.md)
+- [A rebuild forgot a forced recovery](recovery/a-rebuild-forgot-a-forced-recovery.md)
 - [A rebuild forgot a lost site](recovery/a-rebuild-forgot-a-lost-site.md)
+- [A rebuild gave a restored VM's name back to its original](recovery/a-rebuild-gave-a-name-back-to-the-original.md)
 - [A rebuild guessed who the members had been](recovery/a-rebuild-guessed-the-members.md)
 - [A rebuild lowered the level for a host that had been refused](recovery/rebuild-lowers-the-level.md)
 - [A rebuild paused every VM and then could not finish](recovery/rebuild-pauses-and-fails.md)
@@ -225,12 +247,16 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A rebuild reopened a replaced original](recovery/a-rebuild-reopened-a-replaced-original.md)
 - [A rebuild seated a lost log](recovery/a-rebuild-seated-a-lost-log.md)
 - [A rebuild started a VM that an operator had stopped](recovery/rebuild-starts-a-stopped-vm.md)
+- [A rebuild took labels back](recovery/a-rebuild-took-labels-back.md)
 - [A rebuild took two stale replicas for a majority](recovery/rebuild-trusts-two-stale-replicas.md)
 - [A rebuild undid commits while the members changed](recovery/a-rebuild-undid-commits-while-members-changed.md)
 - [A recovered VM was not told of its copy](recovery/a-recovered-vm-was-not-told-of-its-copy.md)
 - [A recovery could give up more than its dry run showed](recovery/recover-can-give-up-more-than-its-dry-run.md)
 - [A replaced original took calls](recovery/a-replaced-original-took-calls.md)
+- [A replaced original went on confirming over TCP](recovery/a-replaced-original-confirmed-over-tcp.md)
 - [A restore failed on new machines](recovery/a-restore-failed-on-new-machines.md)
+- [A restore reopened an original that had been replaced for good](recovery/a-restore-reopened-a-replaced-original.md)
+- [A restored VM could not dial the address that it knew](recovery/a-restored-vm-lost-its-looked-up-addresses.md)
 - [A restored VM waited for an outlet that it never had](recovery/restored-vm-waits-for-strange-outlets.md)
 - [A resumed import kept a damaged page](recovery/resumed-import-keeps-damage.md)
 - [A second copy was not told of the first](recovery/a-second-copy-was-not-told-of-the-first.md)
@@ -252,9 +278,26 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## The guest's kernel and services
 
+- [`select` read past its sets](guests/select-read-past-its-sets.md)
+- [A killed worker took its wake for a robust mutex with it](guests/a-killed-worker-took-its-wake-with-it.md)
+- [A lock outlived its closed descriptor](guests/a-lock-outlived-its-closed-descriptor.md)
+- [A mapped file kept its modification time](guests/a-mapped-file-kept-its-modification-time.md)
+- [A signalfd reported a failed child as a success](guests/a-signalfd-reported-a-failed-child-as-a-success.md)
+- [A switch of processes found the page table full](guests/a-switch-found-the-page-table-full.md)
 - [A timer fired before its time of day](guests/a-timer-fired-before-its-time-of-day.md)
+- [A timer forgot missed periods, and a new one lost its signal](guests/a-timer-forgot-periods-and-lost-its-signal.md)
+- [A vast `munmap` removed the kernel](guests/a-vast-munmap-removed-the-kernel.md)
+- [A worker's signal hung its master's `signalfd`](guests/a-workers-signal-hung-its-masters-signalfd.md)
+- [A write to a file that another process mapped failed after it was made](guests/a-write-failed-after-it-was-made.md)
+- [Closing a listener aborted a guest whose memory was full](guests/closing-a-listener-aborted-a-full-guest.md)
+- [Closing a mapped file dropped its flock](guests/closing-a-mapped-file-dropped-its-flock.md)
 - [Freeing pages after a fork ended the VM](guests/freeing-pages-after-a-fork-ended-the-vm.md)
+- [Lent frames stood in a mapping's way](guests/lent-frames-stood-in-a-mappings-way.md)
 - [Loans had no bound](guests/loans-had-no-bound.md)
+- [Memory that a fork copied never came back](guests/memory-that-a-fork-copied-never-came-back.md)
+- [Memory that was freed in small pieces never came back](guests/memory-freed-in-small-pieces-never-came-back.md)
+- [Reading a file into its own mapping lost stores](guests/reading-a-file-into-its-own-mapping-lost-stores.md)
+- [sendmmsg sent only its first message](guests/sendmmsg-sent-only-its-first-message.md)
 - [The monotonic clock counted a crash](guests/the-monotonic-clock-counted-a-crash.md)
 - [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
 - [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
@@ -327,13 +370,25 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [The monotonic clock went back to zero at a restart](guests/monotonic-clock-went-back-at-a-restart.md)
 - [The request that others waited for was shut out](guests/awaited-request-was-shut-out.md)
 - [There was no /dev/shm](guests/there-was-no-dev-shm.md)
+- [Two flags were accepted and ignored](guests/two-flags-were-accepted-and-ignored.md)
 - [Unread bodies blocked a call back](guests/unread-bodies-blocked-a-call-back.md)
 - [Unread bodies pile up after a 202](guests/unread-bodies-pile-up-after-a-202.md)
+- [Unread timers hung the whole VM](guests/unread-timers-hung-the-vm.md)
 - [What a service had sent was dropped when it left](guests/service-leaves-early.md)
 
 ## Restarts, jobs and rollouts
 
+- [A crash under a policy was not taken back](releases/a-crash-under-a-policy-was-not-taken-back.md)
+- [A finished batch that listens ran again](releases/a-finished-batch-that-listens-ran-again.md)
+- [A first run repeated or skipped a worker's batch](releases/a-first-run-repeated-or-skipped-a-workers-batch.md)
+- [A forced end amid a transfer counted as clean](releases/a-forced-end-amid-a-transfer-counted-as-clean.md)
 - [A listing forgot a paid batch](releases/a-listing-forgot-a-paid-batch.md)
+- [A new release served under the old no-effect list](releases/a-new-release-served-under-the-old-no-effect-list.md)
+- [A release could not call a VM of its own file](releases/a-release-could-not-call-a-vm-of-its-own-file.md)
+- [A restart of 0.6.0 went back into a batch](releases/a-restart-of-060-went-back-into-a-batch.md)
+- [A rollout cut the old programs' connections](releases/a-rollout-cut-the-old-programs-connections.md)
+- [A VM that may dial was not rehearsed](releases/a-vm-that-may-dial-was-not-rehearsed.md)
+- [A withdrawn run started on going back](releases/a-withdrawn-run-started-on-going-back.md)
 - [An old disk lost its modes and kept its links](releases/an-old-disk-lost-its-modes-and-kept-its-links.md)
 - [An old restart of a worker was made again](releases/an-old-restart-of-a-worker-was-made-again.md)
 - [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
@@ -418,6 +473,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An upgrade began a batch again](releases/an-upgrade-began-a-batch-again.md)
 - [An upgrade moved HOME, and ran a job again](releases/an-upgrade-moved-home-and-ran-a-job-again.md)
 - [Another program's client made a worker of a batch](releases/another-programs-client-made-a-worker-of-a-batch.md)
+- [Apply waited for the restart that it should end](releases/apply-waited-for-the-restart-that-it-should-end.md)
 - [Applying an earlier partial root undid the release after it](releases/partial-root-undoes-another.md)
 - [Arguments near their limit made every restart by policy fail](releases/full-arguments-broke-the-policy.md)
 - [Calls that a restart held after SIGTERM were paid behind the books](releases/held-calls-were-paid-after-sigterm.md)
@@ -432,11 +488,16 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)
 - [Roots and copies lost times](releases/roots-and-copies-lost-times.md)
 - [Small roots cost a host gigabytes, or its commands a minute](releases/roots-that-cost-the-host.md)
+- [Strangers paid before the client authority was set](releases/strangers-paid-before-the-client-authority-was-set.md)
 - [The old file could not take back an interrupted overwrite](releases/an-overwrite-kept-the-old-file-from-going-back.md)
 - [The upgrade refused ordinary work, or restarted a VM for nothing](releases/the-upgrade-refused-ordinary-work.md)
+- [Three kills passed by the declaration](releases/three-kills-passed-by-the-declaration.md)
 
 ## Operators' commands
 
+- [`keel doctor` called outlets the same that differed in `http2`](operations/doctor-missed-an-outlets-transport.md)
+- [`ok-to-stop` overlooked a primary's open call](operations/ok-to-stop-overlooked-a-primarys-call.md)
+- [A move made a stuck payment look new, and one error look like a failing service](operations/a-move-reset-ages-and-tallies.md)
 - [A reload failed a host's VMs over](operations/a-reload-failed-a-hosts-vms-over.md)
 - [`--yes=false` deleted](operations/yes-false-deleted.md)
 - [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
@@ -459,6 +520,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
 - [A renewal overwrote the hosts' settings](operations/a-renewal-overwrote-the-hosts-settings.md)
 - [A repeated change was answered wrongly](operations/a-repeated-change-was-answered-wrongly.md)
+- [A restart deleted committed console text](operations/a-restart-deleted-console-text.md)
 - [A restart ended a cordon](operations/a-restart-ended-a-cordon.md)
 - [A restart ended a removal](operations/a-restart-ended-a-removal.md)
 - [A restore's last block failed for a VM that makes calls](operations/a-restores-last-block-lacked-calls.md)
@@ -467,9 +529,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A stopped VM was deleted with its swaps while the bank hung](operations/a-stopped-vm-was-deleted-with-its-swaps.md)
 - [A timed-out start could land after a stop](operations/a-timed-out-start-could-land-after-a-stop.md)
 - [A trace forgot its swaps at a crash](operations/a-trace-forgot-its-swaps.md)
+- [A trace missed the keys of a hostname that had moved](operations/a-trace-missed-the-keys-of-a-hostname-that-had-moved.md)
 - [A trace showed another request's payment](operations/a-trace-showed-anothers-payment.md)
 - [A waiting drain undid an uncordon](operations/a-waiting-drain-undid-an-uncordon.md)
 - [Advice to delete a VM left out its option](operations/advice-to-delete-left-out-its-option.md)
+- [Alerts paged for one refused dial, and for a finished job](operations/alerts-paged-for-nothing.md)
 - [An empty `--profile` gives way to its variable](operations/an-empty-profile-gives-way-to-its-variable.md)
 - [An exiting host undid `site lost`](operations/an-exiting-host-undid-site-lost.md)
 - [Commands stayed at a backup that was cut from the primary](operations/commands-stayed-at-a-cut-off-backup.md)
@@ -495,7 +559,9 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A member's revoked key worked at the peer ports](security/a-members-revoked-key-worked-at-the-peer-ports.md)
 - [A proxy's headers were misjudged](security/a-proxys-headers-were-misjudged.md)
 - [A repair's copy outvoted the sound audit file](security/a-repair-outvoted-the-sound-audit-file.md)
+- [A restore to an earlier time dropped a hostname's client authority](security/a-restore-dropped-a-client-authority.md)
 - [A revocation trusted a silent older host](security/a-revocation-trusted-a-silent-older-host.md)
+- [A revoked certificate paid again after a restore from backups](security/a-restore-forgot-revocations.md)
 - [A revoked host's key worked at etcd and the bank](security/revoked-keys-at-etcd-and-the-bank.md)
 - [A revoked payment was made as a cut healed](security/a-revoked-payment-was-made-as-a-cut-healed.md)
 - [A VM that was made anew lost its hostname's client CA](security/a-recreated-vm-lost-its-client-ca.md)
@@ -531,6 +597,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A host of 0.2.0 ran a program on the wrong files](upgrades/old-host-ran-mixed-files.md)
 - [A host of 0.3.0 misses a commit that two disks have lost](upgrades/an-older-host-misses-a-lost-commit.md)
 - [A kernel of 0.2.0 answers 200 for a swap that was not made](upgrades/old-kernel-vouches-for-another-swap.md)
+- [A name that an old release retired paid again](upgrades/a-name-that-an-old-release-retired-paid-again.md)
 - [A rolling upgrade went on after a failure](upgrades/a-rolling-upgrade-went-on-after-a-failure.md)
 - [A stopped VM lacked the mark of an old kernel](upgrades/a-stopped-vm-lacks-the-old-kernel-mark.md)
 - [After going back to 0.3.0, etcd could not start](upgrades/going-back-left-etcd-unable-to-start.md)
@@ -538,16 +605,33 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An older host said that no force was needed](upgrades/an-older-host-said-that-no-force-was-needed.md)
 - [An older survivor said that no force was needed](upgrades/an-older-survivor-said-that-no-force-was-needed.md)
 - [Below level 5, one restart started its program twice](upgrades/restart-ran-twice-below-level-5.md)
+- [In mid-upgrade a reconciler got the owed list in pages, and credited twice](upgrades/an-old-host-paged-the-owed-list.md)
 - [Records of calls that 0.5.0 wrote were misread](upgrades/old-records-of-calls-had-no-effect-field.md)
 - [The runbook's upgrade left the operator's command behind](upgrades/old-command-after-the-upgrade.md)
 
 ## Calls to HTTPS services and other VMs
 
+- [A 201 that curl reads was resent for hours, or put in doubt](calls/a-201-that-curl-reads-was-unreadable.md)
 - [A 201's Location led nowhere, and a read with a large head never ended](calls/two-responses-were-of-no-use.md)
+- [A 401 to `X-ApiKeyId` was resent for hours](calls/a-401-to-a-keys-id-was-resent.md)
+- [A bank that fails resumed handshakes was never reached again](calls/a-bank-that-fails-resumption-was-never-reached.md)
+- [A bank's return woke all waiting calls at once](calls/a-banks-return-woke-all-calls-at-once.md)
+- [A call that was resolved before a crash returned as in doubt](calls/a-resolved-call-returned-as-in-doubt.md)
 - [A callee that was recovered by force said that a call never ran](calls/a-recovered-callee-said-not-sent.md)
 - [A crash silenced a payer without keys for 5 s](calls/a-crash-silenced-a-payer-without-keys.md)
+- [A cut response passed as whole over HTTP/2](calls/a-cut-response-passed-as-whole-over-http2.md)
+- [A declined payment was later called `already-made`](calls/a-declined-payment-was-called-already-made.md)
 - [A fatal TLS alert passed a cut response as whole](calls/a-fatal-alert-ended-a-body.md)
+- [A given-up call still waited at the called VM, and ran twice](calls/a-given-up-call-still-waited-at-its-callee.md)
 - [A key that was owed again kept its first expiry](calls/a-key-that-was-owed-again-expired-early.md)
+- [A login cookie was taken for a balancer's](calls/a-login-cookie-was-taken-for-a-balancers.md)
+- [A retry with a working token got the old token's 401](calls/a-new-token-got-the-old-tokens-401.md)
+- [A rewritten `Location` showed a credential](calls/a-rewritten-location-showed-a-credential.md)
+- [A second key header hid the program's key](calls/a-second-key-header-hid-the-programs-key.md)
+- [A stream that a proxy had refused was paid twice](calls/a-refused-stream-was-taken-as-proof.md)
+- [An outlet stayed at an address that answered 503](calls/an-outlet-stayed-at-a-failing-address.md)
+- [An owed call's key expired, and its fetch paid again](calls/an-owed-calls-key-expired.md)
+- [An upload ended after its key had expired](calls/an-upload-ended-after-its-key.md)
 - [Calls waited on after an outage, and a failover forgot Retry-After](calls/calls-waited-on-after-an-outage.md)
 - [`not-sent` was taken for calls that had run](calls/not-sent-was-taken-without-proof.md)
 - [A 201 was forgotten if its response stalled](calls/a-stalled-201-was-forgotten.md)
@@ -577,14 +661,19 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Call numbers would wrap around after 168 rebuilds of etcd](calls/call-numbers-wrapped-around.md)
 - [Calls ended in doubt needlessly](calls/calls-ended-in-doubt-needlessly.md)
 - [Keel's own key was no UUID](calls/keels-key-was-no-uuid.md)
+- [One `Retry-After` held a call until its key's deadline](calls/one-retry-after-held-a-call-for-a-day.md)
 - [Placement did not count the tables of calls](calls/placement-did-not-count-the-tables.md)
+- [Real token servers stopped payments](calls/real-token-servers-stopped-payments.md)
+- [The fetch of a listed refusal made the payment](calls/the-fetch-of-a-refusal-made-the-payment.md)
 - [The owed list kept a call's old outcome](calls/the-owed-list-kept-old-outcomes.md)
 - [The retry of a paid key got `not-sent`](calls/a-paid-key-was-called-not-sent.md)
 - [Unread responses were dropped](calls/unread-responses-were-dropped.md)
 - [Uploads at a silent outlet held up another](calls/uploads-at-a-silent-outlet-held-up-another.md)
+- [What failed only over HTTP/2 was resent over it for hours](calls/what-failed-over-http2-was-resent-over-it.md)
 
 ## Backups
 
+- [A bare mount point that 0.6.0 had written into passed as the store](backups/an-old-bare-folder-passed-as-the-store.md)
 - [A VM came back after its renamed copy had been deleted](backups/a-renamed-copy-did-not-end-its-original.md)
 - [`backup base` returned with no new base](backups/base-returned-with-no-base.md)
 - [`prune --deleted` kept the original of a lost cluster for ever](backups/prune-kept-the-original-of-a-lost-cluster.md)
@@ -607,9 +696,12 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A store below a mount point had no guard](backups/a-store-below-a-mount-point-had-no-guard.md)
 - [A VM began before it was made](backups/a-vm-began-before-it-was-made.md)
 - [A wrong clock dropped history, and hid the lag](backups/a-wrong-clock-dropped-history.md)
+- [An abandoned copy hid its living original's backups](backups/an-abandoned-copy-hid-its-original.md)
+- [Deleting an unused copy marked its original's backups as deleted](backups/a-deleted-copy-ended-its-originals-backups.md)
 - [Deleting held copies moved their original's time of deletion](backups/held-copies-moved-a-deletion.md)
 - [Hosts believed the store](backups/hosts-believed-the-store.md)
 - [Late checkpoints undid a deletion](backups/late-checkpoints-undid-a-deletion.md)
 - [Passing errors failed restores and bases, and a stalled sender stayed too long](backups/passing-errors-and-a-stalled-sender.md)
+- [The runbook's export and import ended a VM's backups](backups/an-imported-heir-had-no-backups.md)
 - [Two clocks had no third](backups/two-clocks-had-no-third.md)
 - [Two lost disks called for a base](backups/two-lost-disks-called-for-a-base.md)

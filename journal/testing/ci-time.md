@@ -125,3 +125,17 @@ A warm run with the `timed` stage, in a fresh clone on 32 idle cores, took 1,101
 With the tests of TCP and HTTP/2 it takes 1,399 s, so **the aim of 20 minutes is missed.** The tests that run together take 966 s, and leave their cores 7 to 30% idle.
 With 23 workers, not 14, they were no faster, and one timed out. The other row's eight cores are free for the last ten minutes. They could take tests that run alone,
 but those would then have 8 cores, not 12, beside a full machine. That was not tried.
+
+## A slow machine and many builds at once
+
+While 0.8.0 was begun, a machine of 32 cores gave about 18, and a whole build cost 30,000 core-seconds. Six checkouts with different headers could not build on it in useful time.
+
+| Try | Result |
+|---|---|
+| `-O0` in place of `-O2` | 16.6 s against 18.3 for a typical file of `src/protocol`. Headers are 85% of it |
+| Clang in place of GCC | 21 s for that file, and 41 against 49 for twelve as one |
+| Twelve files as one | 49 s, against about 200 apart. It hid a missing include, which only the real build then found |
+| All header changes merged first, built once, and shared by ccache | 3 minutes for the programs, where six separate builds had not ended in 13 |
+| `Context::send` out of line | Its move of a `Message` was 18% of that file's time in Clang's trace. This is in the source now |
+
+`nice` does not keep a build out of the way of clusters, nor clusters out of a build's. Each server has a session of its own, and Linux's autogroups share processors by session.
