@@ -705,3 +705,31 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [The runbook's export and import ended a VM's backups](backups/an-imported-heir-had-no-backups.md)
 - [Two clocks had no third](backups/two-clocks-had-no-third.md)
 - [Two lost disks called for a base](backups/two-lost-disks-called-for-a-base.md)
+
+## TCP connections
+
+- [`keel connect` died at a failover if its output was closed](connections/a-tunnel-died-of-its-closed-output.md)
+- [`TCP_USER_TIMEOUT` was ignored](connections/a-users-tcp-timeout-was-ignored.md)
+- [A blind sender could abort a connection in 2^19 guesses](connections/a-blind-sender-could-abort-a-connection.md)
+- [A blocking send failed when memory was short](connections/a-blocking-send-failed-for-memory.md)
+- [A burst of new connections was reset, or left hanging](connections/a-burst-of-clients-was-reset-or-left-hanging.md)
+- [A close dropped the payment that was just written](connections/a-close-dropped-what-was-just-written.md)
+- [A former next hop replayed old payments](connections/a-former-next-hop-replayed-old-payments.md)
+- [A job whose stream never ended counted as finished](connections/a-stream-whose-end-was-lost-ended-clean.md)
+- [A killed tunnel left the guest waiting for ever](connections/a-dead-tunnel-left-the-guest-waiting.md)
+- [A payment that an abort had cancelled arrived later](connections/an-aborted-payment-arrived-later.md)
+- [A ready host passed no packet](connections/a-ready-host-passed-no-packet.md)
+- [A removed name's stand-in could lead to another bank](connections/a-stand-in-could-lead-to-another-bank.md)
+- [A restart during the drain forgave a loss](connections/a-restart-during-the-drain-forgave-a-loss.md)
+- [A service that wrote only inside its requests was called stray](connections/a-write-inside-a-request-was-called-stray.md)
+- [A tunnel dropped bytes that it had acknowledged, when its local peer reset](connections/a-tunnel-dropped-acknowledged-bytes-at-a-reset.md)
+- [A VM took the loopback address for its own](connections/a-vm-took-loopback-for-its-address.md)
+- [An urgent byte became part of the payment](connections/an-urgent-byte-joined-the-stream.md)
+- [By a tunnel, a job that paid a closed bank ended clean](connections/a-tunnel-acknowledged-what-it-could-not-deliver.md)
+- [Healthy connections ended or stalled](connections/healthy-connections-ended-or-stalled.md)
+- [Packets kept leaving by a next hop that had lost its uplink](connections/packets-kept-leaving-by-a-dead-next-hop.md)
+- [Removing one rule cut a tunnel's other connections, and removing the last reset no peer](connections/removing-a-rule-cut-too-much-or-too-little.md)
+- [Socket options were accepted and ignored, so kernel TLS sent payments in the clear](connections/kernel-tls-sent-payments-in-the-clear.md)
+- [Stuck readers slowed a VM's other connections to a crawl](connections/stuck-readers-slowed-other-connections.md)
+- [The 65th tunnel was welcomed and carried nothing](connections/the-65th-tunnel-carried-nothing.md)
+- [Two open loopback connections got the same port](connections/two-open-connections-got-the-same-port.md)
