@@ -7,7 +7,7 @@ Found by a tester (a model).
 **Cause.** A replica noted rules only when they differed from its note, and a new one began with none. So nothing said that there had been none since a later revision.
 
 **Fix.** Each promise notes the record's rules and revision, in the write that it makes anyway.
-A first version also had any replica without a note write one. That cost each new VM a write, which shifted the simulator's timing, and two of the five cases of `BesideASlowBackup` then took over their 5 s. The write was needless and is gone, but why that scenario is so close to its limit was not traced.
+A first version also had any replica without a note write one. That cost each new VM a write, which shifted the simulator's timing, and two of the five cases of `BesideASlowBackup` then took over their 5 s. The write was needless and is gone. The delay had [a cause of its own](../failover/a-filling-stand-in-was-proposed-beside-a-slow-backup.md).
 
 **Cost, and what is left.** None. A replica that joined under 0.7.0 gets its note only at the VM's next move or failover, which a rolling upgrade brings about.
 
