@@ -7,6 +7,7 @@
 #include "cli/deleting.h"
 #include "cli/health.h"
 #include "cli/image/image.h"
+#include "cli/listeners.h"
 #include "cli/network.h"
 #include "cli/root_sender.h"
 #include "cli/run.h"
@@ -196,9 +197,13 @@ Result<> create(const Cli& cli, ApiClient& api, const CLI::App& command, Options
       parse_pairs(command.get_option("--label")->results(), "--label takes KEY=VALUE");
   if (!labels) return pass_on(labels);
   options.spec.labels = *labels;
-  return read_first_program(command, options).and_then([&] { return options.expose.finish(); }).and_then([&] {
-    return settle(cli, api, create_and_expose(api, options.spec, options.expose), options, "running", true);
-  });
+  return read_first_program(command, options)
+      .and_then([&] { return options.expose.finish(); })
+      .and_then([&] { return declare_listeners(api, {&options.spec}); })
+      .and_then([&] {
+        return settle(cli, api, create_and_expose(api, options.spec, options.expose), options, "running",
+                      true);
+      });
 }
 
 // A VM that is between two primaries does not show its program, on which the command's meaning depends.

@@ -13,6 +13,7 @@
 #include "cli/apply/room.h"
 #include "cli/apply/serving.h"
 #include "cli/apply/vm_json.h"
+#include "cli/listeners.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "cli/wait.h"
@@ -434,7 +435,12 @@ Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   Result<std::vector<Declaration>> declarations = read_declarations(options.file);
   if (!declarations) return pass_on(declarations);
   Crew crew(cli, api);
-  for (Declaration& declared : *declarations) declared.spec.declarations.grace.emplace(declared.grace);
+  std::vector<VmSpec*> specs;
+  for (Declaration& declared : *declarations) {
+    declared.spec.declarations.grace.emplace(declared.grace);
+    specs.push_back(&declared.spec);
+  }
+  if (Result<> known = declare_listeners(api, specs); !known) return known;
   const Result<Names> scope = make_way(crew, *declarations, options.only_plan).and_then([&] {
     return find_scope(crew, *declarations, options.prune);
   });
