@@ -169,7 +169,7 @@ def test_arguments_are_kept_unless_replaced_and_are_shown(steady_cluster):
                                        "release": 1, "previous": None, "kept": True,
                                        "secrets": [], "outgrown": False, "health": None, "root": None,
                                        "kind": "worker", "run": None, "not_run": False, "reconciles": False,
-                                       "safe_to_end": None}
+                                       "safe_to_end": None, "job": False, "withdrawn": False}
     shown = keel(c, "vm", "show", "kept").stdout
     assert f"starter, sha256 {digest}" in shown and r"one 'two words' $'caf\xe9\x1b'" in shown
     started(c, "restart", "kept", "--")
