@@ -378,6 +378,8 @@ paths:
         - {name: finish_within_ms, in: query, description: With it the old program is ended even if it may be in the middle of a transfer, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
         - {name: keep, in: query, description: "With `back`: a JSON list of paths at or below which the guest's files stay", schema: {type: string}}
         - {name: overwrite, in: query, description: "With `back`: a JSON list of paths at which the guest's files give way", schema: {type: string}}
+        - $ref: "#/components/parameters/listen"
+        - $ref: "#/components/parameters/connect"
         - {name: old_restarts_settled, in: query, description: Confirms for good that no restart from below level 8 will be repeated, schema: {type: boolean, default: false}}
         - {name: whole_root, in: query, description: Remove the old release's files that the root lacks, schema: {type: boolean, default: false}}
         - {name: root, in: query, description: The id of the root of which the body holds the differences, schema: {type: string}}
@@ -1025,6 +1027,7 @@ paths:
                         revision: {type: integer}
                         driver: {type: string, description: A change with this in its Keel-Rollout header is made only to the record's VMs}
                         others: {type: array, items: {type: string}, description: VMs that its command may change without a restart}
+                        tightenings: {type: array, description: The settings of hostnames before and during it}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: replaceRollouts

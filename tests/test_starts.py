@@ -38,10 +38,14 @@ def fail_a_restart(cluster):
                  "--kill", "--", "exit=1").returncode == REFUSED
 
 
-WAYS_BACK = pytest.mark.parametrize("way", [go_back, fail_a_restart])
+def fail_a_held_restart(cluster):
+    """It fails only once `settle` has acknowledged the list, when no command waits for it."""
+    start(cluster, "restart", "job", "--kind", "none", "--http", 8080, "--up-after", 0, "--kill",
+          "--", "exit=1")
+    assert cluster.vm("job")["held"]
 
 
-@WAYS_BACK
+@pytest.mark.parametrize("way", [go_back, fail_a_restart])
 @pytest.mark.parametrize("code", [0, 1], ids=["finished", "failed"])
 @pytest.mark.parametrize("kind", KINDS)
 def test_what_runs_again_when_the_vm_returns_to_it(c, kind, code, way):  # noqa: F811
@@ -54,7 +58,7 @@ def test_what_runs_again_when_the_vm_returns_to_it(c, kind, code, way):  # noqa:
     assert settle(c) == 1 + expected
 
 
-@WAYS_BACK
+@pytest.mark.parametrize("way", [go_back, fail_a_restart, fail_a_held_restart])
 def test_a_run_that_was_withdrawn_starts_only_when_it_is_brought_again(c, job, way):  # noqa: F811
     start(c, "create", "job", "--memory", 16, "--run", "first", "--", "pay=alice", "exit=1")
     assert payments(c) == 1
