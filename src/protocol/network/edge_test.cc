@@ -237,7 +237,12 @@ TEST_F(TheEdge, TunnelsAreBoundedForEachHolderAndThoseOfAFailedHostStillFit) {
     ASSERT_TRUE(open(mouth, 1, {session, kTunnel.holder}));
   EXPECT_EQ(open(mouth).error().code, Errc::busy);
   EXPECT_TRUE(open(mouth, 1, {1, "operator:ann"}));
-  EXPECT_TRUE(edge_.open_tunnel({VmId{1}, kTunnel, 2, {{80}}}, mouth, true));
+  const auto come_back = [&](uint64_t session) {
+    return edge_.open_tunnel({VmId{1}, {session, kTunnel.holder}, 2, {{80}}}, mouth, true);
+  };
+  for (uint64_t count = Edge::kMostTunnels; count < Edge::kMostOldTunnels; ++count)
+    ASSERT_TRUE(come_back(100 + count));
+  EXPECT_EQ(come_back(kTunnel.session).error().code, Errc::busy);
 }
 
 TEST_F(TheEdge, ATunnelNeedsAllItsUsesToBeginAndAnyToGoOn) {
