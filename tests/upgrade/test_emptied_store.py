@@ -21,7 +21,7 @@ def test_older_hosts_run_on_although_a_new_one_finds_the_empty_store_first(tmp_p
             os.killpg(site.processes[host].pid, signal.SIGSTOP)
         site.crash("lease")
         shutil.rmtree(site.folder("lease") / "data")
-        (site.folder("lease") / "marks/used").unlink()
+        (site.folder("lease") / "marks/used").unlink(missing_ok=True)
         site.installed[H4] = BUILD
         site.start("lease", H4)
         assert site.await_start(H4)
