@@ -227,3 +227,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [A newcomer's trial of 0.7.0](testing/a-newcomers-trial.md)
 - [The hunt for Go's exit code 2, and the sanitizers before 0.7.0](testing/the-hunt-for-gos-exit-code-2.md)
 - [Four mutations that escaped](testing/four-mutations-that-escaped.md)
+- [Tests replaced in 0.8.0](testing/tests-replaced-in-0.8.0.md)

@@ -484,6 +484,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Going back kept an added file that was only opened](releases/going-back-kept-an-added-file.md)
 - [Going back makes a worker of a batch](releases/going-back-makes-a-worker-of-a-batch.md)
 - [In a failover, a restart read its program from the operator's machine](releases/restart-read-a-local-file.md)
+- [In mid-upgrade, apply made a job of a server](releases/in-mid-upgrade-apply-made-a-job-of-a-server.md)
 - [Jobs from before the upgrade ran again](releases/jobs-from-before-the-upgrade-ran-again.md)
 - [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)
 - [Roots and copies lost times](releases/roots-and-copies-lost-times.md)
