@@ -121,6 +121,7 @@ struct Backups::Clerk {
     if (all.empty() || !is_due || hindrance != "" || std::exchange(revocations.storing, true)) return;
     pool.run([this, all] {
       std::vector<std::string> lines;
+      lines.reserve(all.size());
       for (const Revocation& each : all) lines.push_back(lines_of({each}));
       const Result<> stored =
           read_fingerprints(services.config.tls.ca).and_then([&](const auto& authorities) {

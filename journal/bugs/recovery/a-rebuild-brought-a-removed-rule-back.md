@@ -7,8 +7,11 @@ Found by a tester (a model).
 **Cause.** A replica noted rules only when they differed from its note, and a new one began with none. So nothing said that there had been none since a later revision.
 
 **Fix.** Each promise notes the record's rules and revision, in the write that it makes anyway.
-A first version also had any replica without a note write one. That cost each new VM a write, which shifted the simulator's timing, and two of the five cases of `BesideASlowBackup` then took over their 5 s. The write was needless and is gone. The delay had [a cause of its own](../failover/a-filling-stand-in-was-proposed-beside-a-slow-backup.md).
+A replica from an earlier release that has no note makes one at the first record that it sees.
 
-**Cost, and what is left.** None. A replica that joined under 0.7.0 gets its note only at the VM's next move or failover, which a rolling upgrade brings about.
+**A wrong turn.** That write shifted the simulator's times, and two cases of `BesideASlowBackup` failed, so it was taken out. But the delay had [a cause of its own](../failover/a-filling-stand-in-was-proposed-beside-a-slow-backup.md), and without the write an old replica lacks its note, so it is back.
+While it was out, `PartialFailure.ThePrimarysLinkCarriesTwoMegabits` took 1,067 ms against its 1,000. That scenario is thus close to its limit, and why has not been traced.
+
+**Cost, and what is left.** One small write for each such replica.
 
 **Test.** `test_a_removed_rule_stays_removed_although_all_replicas_are_new`.

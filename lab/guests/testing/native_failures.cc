@@ -51,7 +51,7 @@ int make_listener() {
   socklen_t size = sizeof address;
   listen(listener, 1);
   getsockname(listener, &address, &size);
-  connect(socket(AF_INET, SOCK_STREAM, 0), &address, size);
+  if (connect(socket(AF_INET, SOCK_STREAM, 0), &address, size) != 0) std::abort();
   return listener;
 }
 

@@ -146,8 +146,13 @@ TEST_P(RestartedReplica, OutwaitsTheLongestLease) {
   C.crash();
   if (!GetParam()) C.forget_grants();
   C.start();
+  const Time restarted = world.sim.now();
   let_the_claim_land();
   ASSERT_EQ(await(EventKind::fenced), &B);
+  ASSERT_EQ(await(EventKind::resumed), &B);
+  if (!GetParam()) {
+    EXPECT_GT(world.sim.now() - restarted, timing::held(timing::kLongestLease));
+  }
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 

@@ -99,7 +99,8 @@ void Edge::from_network(std::string_view packets) {
   while (std::optional<std::string_view> packet = take_record(packets)) {
     std::optional<std::string> whole;
     if (const std::optional<Ipv4> to = Fragments::destination_of(*packet); to && addresses_.contains(*to)) {
-      if (!(whole = fragments_.add(*packet, now))) continue;
+      whole = fragments_.add(*packet, now);
+      if (!whole) continue;
       packet = *whole;
     }
     const std::optional<Arrival> arrival = read_arrival(*packet);

@@ -84,8 +84,11 @@ void Replica::note_originals(const Goal& goal) {
   if (meta_.originals.size() > before) save();
 }
 
+// That there are none is noted too, since an old snapshot of the lease store may have some. A promise does
+// that at no cost, but one of an earlier release did not.
 void Replica::note_rules(const VmRecord& record) {
-  if (record.goal.network == meta_.rules_change.rules || !meta_.promised || !votes()) return;
+  const RulesChange& noted = meta_.rules_change;
+  if ((noted.generation && record.goal.network == noted.rules) || !meta_.promised || !votes()) return;
   RulesChange change = rules_in(record);
   if (!change.follows(meta_.rules_change)) return;
   meta_.rules_change = std::move(change);
@@ -158,7 +161,6 @@ void Replica::on(const HostId& from, const Fence& fence) {
 }
 
 void Replica::promise(const Fence& fence) {
-  // A new replica must note that there are none too, since an old snapshot of the lease store may have some.
   if (RulesChange rules = rules_in(fence.record); rules.follows(meta_.rules_change))
     meta_.rules_change = std::move(rules);
   release(fence.released);
