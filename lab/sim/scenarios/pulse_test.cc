@@ -146,7 +146,7 @@ TEST_P(RestartedReplica, OutwaitsTheLongestLease) {
   C.crash();
   if (!GetParam()) C.forget_grants();
   C.start();
-  const Time restarted = world.sim.now();
+  const Duration restarted = world.sim.now();
   let_the_claim_land();
   ASSERT_EQ(await(EventKind::fenced), &B);
   ASSERT_EQ(await(EventKind::resumed), &B);
