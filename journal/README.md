@@ -228,3 +228,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The hunt for Go's exit code 2, and the sanitizers before 0.7.0](testing/the-hunt-for-gos-exit-code-2.md)
 - [Four mutations that escaped](testing/four-mutations-that-escaped.md)
 - [Tests replaced in 0.8.0](testing/tests-replaced-in-0.8.0.md)
+- [The first checks of 0.8.0](testing/the-first-checks-of-0.8.0.md)

@@ -1,10 +1,10 @@
 # Tests replaced in 0.8.0
 
-A tester (a model) who had not written the changes read every change to an existing test between 0.7.0 (4b63fb61) and 4941dacc.
+A tester (a model) who had not written the changes read every change to an existing test between 0.7.0 (4b63fb61) and 276711d4.
 
 | Old test | New test or change | Why | As strict? |
 |---|---|---|---|
-| A tester's script: a withdrawn run starts after a failed restart | `test_a_run_that_was_withdrawn_starts_only_when_it_is_brought_again` | A VM with `--connect` is now rehearsed, so the script's broken run is refused before it replaces anything | Stricter in what it asks: it also goes back, and the run must start once when it is brought again. One path is missing: in the script the replacement was itself held, and failed only after the acknowledgement |
+| A tester's script: a withdrawn run starts after a failed restart | `test_a_run_that_was_withdrawn_starts_only_when_it_is_brought_again` | A VM with `--connect` is now rehearsed, so the script's broken run is refused before it replaces anything | Stricter: it also goes back, and the run must start once when it is brought again. It first lacked the script's path, a held replacement that fails after the acknowledgement, and now has it |
 | `GatewayResponse.SaysThatNoTryOfAKeyHasRunOnlyIfTheVmFoundItUnused`, `test_keels_own_not_run_frees_a_key` | `NeverSaysThatNoTryOfAKeyHasRun`; the second expects `true` | An earlier try could run after `Keel-May-Have-Run: false` | The old ones pinned the bug. The key must still be free afterwards |
 | `Keys.ARefusalSaysThatItsKeyIsUnusedOnlyAfterACommit` | Removed. `test_a_try_that_is_still_on_its_way_is_not_disowned` is new | No refusal says that any more | Yes: never is stricter than only after a commit |
 | `test_a_refusal_says_that_a_key_has_not_run_only_if_its_vm_found_it_unused` | `test_no_refusal_says_that_a_key_has_not_run` | The same | Yes: only the name changed |
@@ -28,7 +28,7 @@ A tester (a model) who had not written the changes read every change to an exist
 | `Tunnel.AllThatCameBeforeAnEndReachesASlowReader` | `...AndIsAcknowledgedNoSooner`, with 250 KiB for 400 | A tunnel acknowledged bytes that it could lose. Now the guest must hold them | Stricter: it also shows that the bytes were held up |
 | `Tunnel.EvenIfTheGuestHasForgottenTheConnectionSince` | `AnAcknowledgedEndStaysCleanThoughTheGuestForgetsTheConnection`, with 20 KiB for 400 | Only what fits in the reader's socket can be acknowledged now | Yes: the old state cannot arise |
 | `Tunnel.AndAllThatWasAcknowledgedBeforeAReset` | `AllThatWasAcknowledgedBeforeAResetReachesASlowReader` | The same | Yes: it sends until it is stuck, and all that was acknowledged must precede the reset |
-| `TheEdge.TunnelsAreBounded` | `TunnelsAreBoundedForEachHolderAndThoseOfAFailedHostStillFit` | The bound is now each holder's, and higher for tunnels that come back | Yes, for one holder. The higher bound is not tested, and there is no longer one for all holders together |
+| `TheEdge.TunnelsAreBounded` | `TunnelsAreBoundedForEachHolderAndThoseOfAFailedHostStillFit` | The bound is now each holder's, and higher for tunnels that come back | Yes: both bounds are exact. There is no longer one for all holders together |
 | `NetworkDevice.AGuestReachesOnlyWhatItWasGiven` | The same text, as a refusal and not as trouble | One refused dial paged for ever | Yes |
 | `NetworkDevice.HeldPacketsAreBoundedInBytesAndInReleases` | Its last batch has fresh sequence numbers | A segment that is repeated is now also tried by other hosts | Yes: the same bounds, and still no copy |
 | `NetworkDevice.TheTableAndTheListAreBounded`, `AnnouncesItselfAgainAndAgainWhileItHasRulesAndALease` | One more entry, and one more field | The device counts laps, to refuse old packets | Yes: still exact |
@@ -40,5 +40,6 @@ A tester (a model) who had not written the changes read every change to an exist
 | The mutations' runner | `--quick` and `--promises`, which CI uses | CI only checked that the patches applied | Stricter. With `--quick`, each check that catches one must pass without the patch |
 | `test_the_last_release_is_upgraded_one_host_at_a_time_under_load` and the other tests of upgrades | `test_a_release_is_upgraded_one_host_at_a_time_under_load`. They end at level 10, and five also start from 0.7.0 | A new release | Stricter: every start from 0.6.0 remains |
 | The store's crash tests | Two more variants, in format 4 | Stores keep that format until the level is raised | Stricter: the old variants are unchanged |
-| Tests of activities, debts, names, tunnels' attachments, rebuild plans and the ration of handshakes; test guests and the harness | New arguments, helpers and options | Interfaces changed | Yes: no assertion changed |
+| `test_arguments_are_kept_unless_replaced_and_are_shown` | It expects `job` and `withdrawn` too | New fields | Yes: still exact |
+| Tests of activities, debts, names, tunnels' attachments, rebuild plans and the ration of handshakes; test guests and the harness | New arguments, functions and options | Interfaces changed | Yes: no assertion changed |
 | Other tests of the gateway, calls, traces, the Python client and failed allocations | Added cases and assertions | The fixes | Stricter |

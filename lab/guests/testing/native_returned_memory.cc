@@ -119,6 +119,7 @@ void fixed_after_peak(uint64_t) {
   const std::span<char> kept = heap.last(2 * kMiB);
   stamp(kept, 1);
   munmap(heap.data(), heap.size() - kept.size());
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
   const std::span<char> program = map(8 * kMiB, MAP_FIXED, reinterpret_cast<void*>(10 * kMiB));
   SHOW(std::ranges::count(program, 0) == std::ssize(program));
   stamp(program, 2);
@@ -132,6 +133,7 @@ void vast_unmapping(uint64_t forks) {
     SHOW(munmap(nullptr, SIZE_MAX));
     SHOW(munmap(nullptr, size_t{1} << 47));
     constexpr size_t kGiB = size_t{1} << 30;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
     SHOW(munmap(reinterpret_cast<void*>((4096 - 128) * kGiB), 256 * kGiB));
   };
   std::thread(unmap).join();
