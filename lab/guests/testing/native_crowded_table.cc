@@ -64,7 +64,8 @@ void regions_after_guards(uint64_t way) {
   int error = 0;
   for (size_t i = 0; i < kMost && error == 0; ++i) {
     char* page = own + (2 * i + 1) * kPage;
-    error = way == 0   ? error_of(mmap(nullptr, kPage, i % 2 * PROT_READ, kZeros | MAP_NORESERVE, -1, 0))
+    error = way == 0   ? error_of(mmap(nullptr, kPage, i % 2 != 0 ? PROT_READ : PROT_NONE,
+                                       kZeros | MAP_NORESERVE, -1, 0))
             : way == 1 ? error_of(mprotect(page, kPage, PROT_NONE))
                        : error_of(munmap(page, kPage));
   }
