@@ -597,6 +597,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A cluster at level 7 imported keys of level 8](upgrades/a-cluster-at-level-7-imported-keys-of-level-8.md)
 - [A host of 0.2.0 ran a program on the wrong files](upgrades/old-host-ran-mixed-files.md)
 - [A host of 0.3.0 misses a commit that two disks have lost](upgrades/an-older-host-misses-a-lost-commit.md)
+- [A host of 0.7.0 called an unsent payment `already-made`](upgrades/an-old-host-called-an-unsent-payment-made.md)
 - [A kernel of 0.2.0 answers 200 for a swap that was not made](upgrades/old-kernel-vouches-for-another-swap.md)
 - [A name that an old release retired paid again](upgrades/a-name-that-an-old-release-retired-paid-again.md)
 - [A rolling upgrade went on after a failure](upgrades/a-rolling-upgrade-went-on-after-a-failure.md)
