@@ -24,3 +24,5 @@ Most testers' scripts ran against builds without the optimizer, and few ran with
 - A listed call that was made, and whose response was dropped, can no longer be fetched from a bank with keys.
 - An heir that gets its original's labels may be listed by `keel apply --prune`.
 - A change of rules that is pending in a VM's state may also apply to an imported copy.
+- `tests/independent/test_promises.py` failed once on 26014cdd, and had passed on 0b630b4e. In its window for an export and import, just after a wiped host had restarted,
+  two VMs answered nothing for 3.2 s with no failover. Nothing was lost or repeated. Replies from every host came in clumps, so the test's own client may have stalled. That is a guess.
