@@ -287,7 +287,7 @@ def test_the_id_of_a_refusal_does_not_acknowledge_its_paid_retry(c, relay, by_ne
     assert relay.call(relay.place(), "GET", "").status == 201  # So its kernel has taken that.
     shown = owed(c, relay.name)
     assert [debt["outcome"] for debt in shown["swaps"]] == ["answered"]
-    relay.call_and_leave(place, key="k")
+    relay.call_and_leave(place, key="k", is_retry=by_next_program)
     wait_for(lambda: "made" in outcomes(c, relay), "the payment")
     crash(c, relay)
     c.keel("vm", "swaps", relay.name, acknowledge=shown["through"])

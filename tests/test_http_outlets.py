@@ -46,9 +46,10 @@ class Relay(Service):
         got = self.json(json.dumps(order | ({"headers": {"Idempotency-Key": key}} if key else {})).encode())
         return SimpleNamespace(**got, verdict=(got["status"], *got["headers"].get("Keel-Error", [])))
 
-    def call_and_leave(self, place, key=None, keep=False, reads=0):
+    def call_and_leave(self, place, key=None, keep=False, reads=0, is_retry=False):
         """It reads only so many bytes of the response."""
         head = f"POST /swaps{place.path} HTTP/1.1\r\n" + (f"Idempotency-Key: {key}\r\n" if key else "")
+        head += "Keel-Retry: true\r\n" if is_retry else ""
         order = {"raw": True, "keep": keep, "reads": reads, "body": head + "Content-Length: 3\r\n\r\npay"}
         self.json(json.dumps(order).encode())
         wait_for(lambda: place.arrivals, "the call to arrive")

@@ -63,21 +63,29 @@ def test_the_fetch_of_a_listed_refusal_is_not_sent(c, relay, tries):
     assert relay.call(place, key="rent").status == 201
 
 
-def test_a_listed_429_is_tried_again_once_it_has_been_read(c, relay):
-    place = relay.place(response(429))
-    assert relay.call(place, key="rent").status == 429
+@pytest.mark.parametrize("status", [402, 429])
+def test_a_listed_refusal_is_tried_again_by_a_declared_retry(c, relay, status):
+    place = relay.place(response(status), response(status))
+    retry = {"Idempotency-Key": "rent", "Keel-Retry": "true"}
+    assert relay.call(place, key="rent").status == status
     crash(c, relay)
-    assert [relay.call(place, key="rent").status for _ in range(2)] == [429, 201]
+    assert (relay.call(place, key="rent").status, len(place.arrivals)) == (status, 1)
+    assert [relay.call(place, headers=retry).status for _ in range(3)] == [status, 201, 201]
     crash(c, relay)
     assert outcomes(c, relay) == ["refused", "made"]
+    assert (relay.call(place, key="rent").status, len(place.arrivals)) == (201, 3)
 
 
-@open_bug("a client's retry of a listed 429, and then a reconciler's fetch, which Keel cannot tell apart")
-def test_the_fetch_of_a_listed_429_is_not_sent_after_another_retry(c, relay):
-    place = relay.place(response(429))
-    assert relay.call(place, key="rent").status == 429
+@pytest.mark.parametrize("status", [401, 408, 429])
+def test_no_fetch_of_a_listed_refusal_that_asks_for_a_retry_is_sent(c, relay, status):
+    place = relay.place(response(status))
+    assert relay.call(place, key="rent").status == status
     crash(c, relay)
-    assert [relay.call(place, key="rent").status for _ in ("retry", "fetch")] == [429, 429]
+    for more in ({}, {}, {"Token": "new"}, {"Keel-Retry": "false"}):
+        got = relay.call(place, headers={"Idempotency-Key": "rent"} | more)
+        assert (got.status, len(place.arrivals)) == (status, 1)
+    acknowledge(c, relay.name)
+    assert relay.call(place, key="rent").status == 201
 
 
 @open_bug("a primary that is frozen for a few seconds, at an outlet without keys", race=True)
@@ -127,7 +135,7 @@ def test_a_call_that_was_resolved_before_the_end_is_listed_so(c, relay, key, fin
                           ).returncode == 0, "the call to be resolved")
     crash(c, relay)
     assert outcomes(c, relay) == [outcome]
-    if key:
+    for _ in range(2 if key else 0):
         assert (relay.call(place, key=key).verdict, len(place.arrivals)) == (fetched, 1)
 
 

@@ -53,6 +53,12 @@ uint32_t origin_after(const Call& first, const Call& call) {
   return first.print.origin != 0 ? first.print.origin : origin_of(first.digest);
 }
 
+// Only the program knows whether a repeat is a fetch or a new try. Prints leave this header out.
+bool declares_retry(const CallRequest& request) {
+  return std::ranges::any_of(
+      request.fields, [](const CallField& field) { return field.is("Keel-Retry") && field.value == "true"; });
+}
+
 }  // namespace
 
 // For a call that is over. Only a success or an operator's finding shows that the payment was made.
@@ -90,8 +96,8 @@ void Calls::reuse_key(Call first, Call call, const CallRequest& request, GuestCa
   const bool has_sufficed =
       is_redirected ||
       (first.has_had_status && (first.status == 408 || first.status == 429 || first.status >= 500));
-  const bool may_try_again =
-      is_over && first.effect == Effect::none && (is_redirected || !awaits_fetch(first));
+  const bool may_try_again = is_over && first.effect == Effect::none &&
+                             (is_redirected || !awaits_fetch(first) || declares_retry(request));
   const bool was_refused = may_try_again && (!first.unattended || has_sufficed);
   // Other credentials may be the very cure for a refusal, so that need not have been read.
   const bool mends = may_try_again && first.digest == call.digest &&

@@ -55,15 +55,8 @@ bool Calls::is_owed(const Call& call) const {
   return call.was_read ? debts_.names(call.debt) : debts_.is_listed(call.debt, call.consumed);
 }
 
-// A request with its key may then be a reconciler's, which wants the outcome and no new try. That holds
-// until the entry is acknowledged, but for a refusal that asks for another try: a reconciler may go on trying
-// until it gets past that, and would never come to acknowledge it.
-bool Calls::awaits_fetch(const Call& call) const {
-  const uint32_t status = call.status;
-  const bool asks_for_retry =
-      status == 0 || status == kUnauthorized || status == 408 || status == 429 || status >= 500;
-  return debts_.names(call.debt) && (!asks_for_retry || call.unattended || !call.consumed);
-}
+// A request with its key may then be a reconciler's, which wants the outcome and no new try.
+bool Calls::awaits_fetch(const Call& call) const { return debts_.names(call.debt); }
 
 void Calls::file_answered(Call call, std::optional<std::string> response) {
   if (call.callers.empty() && !is_owed(call)) {
