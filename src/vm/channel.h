@@ -28,7 +28,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
 static_assert(sizeof(OwedRecord::key) == limits::kKey &&
               sizeof(OwedRecord::outlet_name) > limits::kOutletName);
 
-inline constexpr uint64_t kChannelFormat = 11;
+inline constexpr uint64_t kChannelFormat = 12;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr const char* kCheckPatchesVariable = "KEEL_CHECK_PATCHES";  // See runner/patch_check.h.
 inline constexpr int kInterruptSignal = SIGALRM;
@@ -96,7 +96,8 @@ struct Control {
   std::atomic<int64_t> lease_ns;
   std::atomic<int64_t> lapsed_ns;  // The end of the last lease that ran out before it was renewed.
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes, output_epochs,
-      output_bytes;  // The Pace.
+      output_bytes;                // The Pace.
+  std::atomic<int64_t> linger_ns;  // WakeUps::linger.
   std::atomic<uint32_t> large_replies;
   std::atomic<uint32_t> inputs_held;  // Some did not fit. The runner clears it, and rings.
   std::atomic<uint32_t> pieces_held;  // Likewise.

@@ -39,7 +39,7 @@ constexpr size_t kMaxIdleRings = 1000;
 // An input that comes this long after the last would wait for company in vain.
 constexpr Duration kRareInputs = 20ms;
 // So many share a checkpoint well enough. To wait for more would bound the rate of a busy guest.
-constexpr size_t kEnoughInputs = 16;
+constexpr size_t kEnoughInputs = 32;
 
 // What a host's machines have in common.
 struct Shared {
@@ -94,6 +94,7 @@ class RunnerMachine final : public Machine {
     // A guest that has something to answer goes ahead of those that only compute.
     fresh_input_ = true;
     link_->process().set_slice(kShortSlice);
+    link_->let_outputs_linger(shared_.wake_ups.linger());
     link_->deliver(input);
     const Time now = steady_now();
     const bool is_rare = std::exchange(input_at_, now) < now - kRareInputs;
@@ -123,7 +124,9 @@ class RunnerMachine final : public Machine {
   void pace(const Pace& pace) override {
     allowed_epochs_ = std::max({allowed_epochs_, pace.epochs, pace.output_epochs});
     allowed_bytes_ = std::max({allowed_bytes_, pace.bytes, pace.output_bytes});
-    if (link_) link_->pace(pace);
+    if (!link_) return;
+    link_->let_outputs_linger(shared_.wake_ups.linger());
+    link_->pace(pace);
   }
 
   Duration cpu_time() const override { return link_ ? link_->process().cpu_time() : Duration{}; }

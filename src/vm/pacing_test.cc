@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "vm/testing/machine_test.h"
+#include "vm/wake_ups.h"
 
 namespace keel::vm {
 namespace {
@@ -291,6 +292,17 @@ TEST_P(Pacing, OutputIsNotHeldBehindTheWorkThatFollowsIt) {
   };
   EXPECT_EQ(vm->await_reply(ticket), "0");
   EXPECT_EQ(ask("spin"), 0);  // It never waits again.
+}
+
+TEST_P(Pacing, OnABusyHostAnOutputWaitsForCompanyButNotForEver) {
+  constexpr Duration kLinger = WakeUps::delay_at(1) / 2;
+  static_assert(kLinger > 1ms && WakeUps::delay_at(0.5) == 0s);
+  start({.host_load = 1});
+  ask("nothing");
+  vm->run_for(30ms);  // An input after a pause wakes the guest at once.
+  const Time sent = now();
+  EXPECT_EQ(ask("spin"), 0);  // It never waits again.
+  EXPECT_GE(now() - sent, kLinger);
 }
 
 TEST_P(Pacing, BytesSentFollowTheBytesChanged) {

@@ -25,6 +25,9 @@ class RunnerLink {
 
   void deliver(const GuestInput& input);  // The runner may not notice it until `wake_for_input`.
   void wake_for_input() { notify(kWakeInput); }
+  void let_outputs_linger(Duration most) {
+    control_.linger_ns.store(most.count(), std::memory_order_relaxed);
+  }
   void abandon(uint64_t ticket);
   // Moves inputs that did not fit before into the ring, and says whether any went.
   bool deliver_held();

@@ -21,11 +21,14 @@ class WakeUps {
   static constexpr Duration delay_at(double load) {
     constexpr double kBusy = 0.5;
     constexpr double kFull = 0.9;
-    constexpr Duration kLongest = 4ms;
+    constexpr Duration kLongest = 8ms;
     return std::chrono::round<Duration>(kLongest * std::clamp((load - kBusy) / (kFull - kBusy), 0.0, 1.0));
   }
 
   bool are_gathered() const { return delay_at(load_()) > Duration{}; }
+
+  // How long an output waits for those of the other inputs, unless its guest is done with them sooner.
+  Duration linger() const { return delay_at(load_()) / 2; }
 
   void add(std::function<void()> wake) {
     gathered_.push_back(std::move(wake));

@@ -35,6 +35,7 @@ class DaemonLink {
   }
   Time lease() const { return Time(Duration(control_.lease_ns)); }
   Time lapsed_at() const { return Time(Duration(control_.lapsed_ns)); }
+  Duration linger() const { return Duration(control_.linger_ns); }
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
   bool wants_list() const { return control_.lists_wanted != lists_wanted_; }

@@ -75,12 +75,14 @@ size_t Scheduler::epoch_limit() const {
              : bulk_limit();
 }
 
+Time Scheduler::lingering_ends() const { return output_at_ + std::max(kLinger, guest_.link.linger()); }
+
 Time Scheduler::output_due() const {
   if (output_ == Output::none) return Time::max();
   const Duration cut = std::ranges::min(cuts_took_);
   const int factor = is_service() ? kServicesTurn : kServingTurn;
   const Duration turn = serving() ? std::min(factor * cut, kLongestEpoch) : std::min(cut, kLongestTurn);
-  return std::max(cut_ended_ + turn, output_ == Output::lingering ? output_at_ + kLinger : output_at_);
+  return std::max(cut_ended_ + turn, output_ == Output::lingering ? lingering_ends() : output_at_);
 }
 
 size_t Scheduler::epoch_size() const {
@@ -143,7 +145,7 @@ Pace Scheduler::look_around(Time now) {
     output_ = Output::lingering;
     output_at_ = now;
   }
-  if (output_ == Output::lingering && now >= output_at_ + kLinger) output_ = Output::hurried;
+  if (output_ == Output::lingering && now >= lingering_ends()) output_ = Output::hurried;
   return pace;
 }
 

@@ -2,7 +2,8 @@
 // end of the process, so call them only when the guest's registers agree with its memory and devices.
 //
 // An epoch is cut, as soon as the pace allows:
-//   - when it holds output and the guest has nothing more to do, or has gone on for a moment;
+//   - when it holds output and the guest has nothing more to do, or has gone on for a moment, which a busy
+//     host makes long enough for the inputs that it has gathered;
 //   - when it is full, and until then the guest is held, so that a burst becomes many small epochs;
 //   - when the daemon wants the list of what the program is owed;
 //   - 25 ms after the guest began to run in it. While it is small and nobody waits for it, time asleep does
@@ -52,6 +53,7 @@ class Scheduler {
   size_t epoch_size() const;
   size_t bulk_limit() const { return epoch_pages_ - std::min(unpaid_pages_, epoch_pages_); }
   size_t epoch_limit() const;
+  Time lingering_ends() const;
   Time output_due() const;
   bool epoch_full() const;
   bool epoch_quiet() const;
