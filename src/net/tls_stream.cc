@@ -75,17 +75,32 @@ struct TlsWire {
     return size;
   }
 
+  static int receive(TlsStream& stream, char* into, int size) {
+    if (std::exchange(stream.drained_, false)) return -1;
+    const ssize_t got = ::recv(stream.socket_->descriptor(), into, size, 0);
+    stream.drained_ = got > 0 && got < size;
+    if (got < 0 && errno != EAGAIN) stream.error_ = errno;
+    return static_cast<int>(got);
+  }
+
+  static int receive_ahead(TlsStream& stream, char* into, int size) {
+    if (stream.ahead_.empty()) {
+      auto buffer = std::make_shared_for_overwrite<char[]>(kReadBuffer);
+      const int got = receive(stream, buffer.get(), kReadBuffer);
+      if (got <= 0) return got;
+      stream.ahead_ = {buffer, {buffer.get(), static_cast<size_t>(got)}};
+    }
+    const size_t taken = stream.ahead_.view().copy(into, size);
+    stream.ahead_ = taken < stream.ahead_.size() ? stream.ahead_.slice(taken) : Bytes();
+    return static_cast<int>(taken);
+  }
+
   static int read(BIO* bio, char* into, int size) {
     TlsStream& stream = stream_of(bio);
     BIO_clear_retry_flags(bio);
-    if (!std::exchange(stream.drained_, false)) {
-      const ssize_t got = ::recv(stream.socket_->descriptor(), into, size, 0);
-      stream.drained_ = got > 0 && got < size;
-      if (got >= 0) return static_cast<int>(got);
-      if (errno != EAGAIN) stream.error_ = errno;
-    }
-    if (stream.error_ == 0) BIO_set_retry_read(bio);
-    return -1;
+    const int got = stream.reads_ahead_ ? receive_ahead(stream, into, size) : receive(stream, into, size);
+    if (got < 0 && stream.error_ == 0) BIO_set_retry_read(bio);
+    return got;
   }
 
   static BIO* of(TlsStream& stream) {
@@ -294,10 +309,14 @@ Result<size_t> TlsStream::read(std::span<char> into) {
 
 bool TlsStream::has_ended_in_order() const { return input_ == Input::ended_in_order; }
 
-void TlsStream::expect_bulk() { SSL_set_default_read_buffer_len(session_.get(), kReadBuffer); }
+// OpenSSL 3.0 can read ahead itself, but then moves all the rest of its buffer before each record.
+void TlsStream::expect_bulk() {
+  reads_ahead_ = true;
+  SSL_set_read_ahead(session_.get(), 0);
+}
 
 bool TlsStream::is_quiet() {
-  if (error_ != 0 || SSL_has_pending(session_.get()) != 0) return false;
+  if (error_ != 0 || !ahead_.empty() || SSL_has_pending(session_.get()) != 0) return false;
   if (std::exchange(drained_, false)) return true;
   char byte = 0;
   if (::recv(socket_->descriptor(), &byte, 1, MSG_PEEK) >= 0) return false;

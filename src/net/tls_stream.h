@@ -83,6 +83,8 @@ class TlsStream {
   Result<Revocations::Watch> revocable_;
   std::string plain_;
   std::string encrypted_;
+  Bytes ahead_;  // Received, and not yet given to OpenSSL.
+  bool reads_ahead_ = false;
   size_t sent_ = 0;       // Of `encrypted_`.
   bool drained_ = false;  // The last receive emptied the socket, so the next would be wasted.
   size_t records_ = 0;    // Written under the present key.
