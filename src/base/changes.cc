@@ -7,41 +7,17 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "base/ranges.h"
 
 namespace keel {
 namespace {
 
 constexpr std::array<char, kPageSize> kZeros{};
 
-struct RangeHeader {
-  uint16_t offset;
-  uint16_t size;
-};
-
 template <class Header>
 char* write_header(char* out, const Header& header) {
   std::memcpy(out, &header, sizeof header);
   return out + sizeof header;
-}
-
-// Calls `use(offset, bytes)` for each range; false if one is cut short or leaves the page.
-template <class Use>
-bool for_each_range(std::string_view payload, Use use) {
-  while (payload.size() >= sizeof(RangeHeader)) {
-    RangeHeader range{};
-    std::memcpy(&range, payload.data(), sizeof range);
-    payload.remove_prefix(sizeof range);
-    if (range.size > payload.size() || size_t{range.offset} + range.size > kPageSize) return false;
-    use(range.offset, payload.substr(0, range.size));
-    payload.remove_prefix(range.size);
-  }
-  return payload.empty();
-}
-
-char* write_range(char* out, const char* content, size_t offset, size_t size) {
-  out = write_header(out, RangeHeader{static_cast<uint16_t>(offset), static_cast<uint16_t>(size)});
-  std::memcpy(out, content + offset, size);
-  return out + size;
 }
 
 // Writes the header of a patch whose payload is already in place, up to `end`.
@@ -193,21 +169,11 @@ std::string as_ranges(const Patch& patch) {
 }
 
 std::string merge_ranges(std::string_view ranges) {
-  std::array<char, kPageSize> content;
-  std::array<char, kPageSize> is_set{};
-  for_each_range(ranges, [&](size_t offset, std::string_view bytes) {
-    std::memcpy(content.data() + offset, bytes.data(), bytes.size());
-    std::memset(is_set.data() + offset, 1, bytes.size());
-  });
-  const std::string_view marks(is_set.data(), kPageSize);
-  std::string merged(ranges.size(), '\0');
-  char* end = merged.data();
-  for (size_t first = marks.find(1); first < kPageSize;) {
-    const size_t stop = std::min(marks.find('\0', first), kPageSize);
-    end = write_range(end, content.data(), first, stop - first);
-    first = marks.find(1, stop);
-  }
-  return merged.substr(0, end - merged.data());
+  PartialPage page;
+  page.add(ranges);
+  std::string merged;
+  page.append_to(merged);
+  return merged;
 }
 
 uint64_t digest_share(uint32_t page, const char* content) { return hash64({content, kPageSize}, page); }

@@ -30,7 +30,7 @@ keel_library(keel_storage_fake
 keel_test(storage_test
   SOURCES crash_test.cc data_folder_test.cc directory_test.cc disk_store_test.cc
           format_1/migration_test.cc recovery_test.cc segments/vault_test.cc segments/write_size_test.cc test_host.cc
-          placed_folder_test.cc segments/exporter_test.cc segments/sweep_test.cc segments/twins_test.cc
+          placed_folder_test.cc segments/exporter_test.cc segments/layer_test.cc segments/sweep_test.cc segments/twins_test.cc
           segments/apply_queue_test.cc segments/data_files_test.cc segments/writer_test.cc unreadable_test.cc
           segments/full_store_test.cc
   DEPS keel_storage keel_storage_fake)

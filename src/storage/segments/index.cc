@@ -62,7 +62,7 @@ void stack(Page& page, const Change& change) {
   page.sum = change.sum;
   KEEL_ASSERT(change.base.size == 0 || page.ranges.empty());
   if (change.base.size != 0) page.links.push_back(change.base);
-  page.ranges += change.ranges;
+  change.append_ranges_to(page.ranges);
 }
 
 // Calls `use(pages)` for the part of the range in each leaf that may have any.

@@ -10,33 +10,50 @@ constexpr uint64_t kLeafCost = 2 * (uint64_t{kLeafPages} + 16);
 
 // Ranges are merged each time that they have doubled, from this size on.
 constexpr size_t kLeastToMerge = 512;
+// Beyond this they would soon take as much room as a PartialPage.
+constexpr size_t kMostToMerge = kPageSize / 2;
 
 uint64_t owed_for(const Change& change) {
-  if (change.ranges.empty()) return 0;
-  return kLinkCost + std::min(sizeof(PatchHeader) + change.ranges.size(), kMaxPatchSize);
-}
-
-void add_ranges(Change& change, const Patch& patch) {
-  if (patch.header.kind == PatchKind::ranges) {
-    change.ranges += patch.payload;
-  } else {
-    change.ranges += as_ranges(patch);
-  }
-  if (change.ranges.size() <= std::max<size_t>(2 * change.merged_size, kLeastToMerge)) return;
-  change.ranges = merge_ranges(change.ranges);
-  change.merged_size = change.ranges.size();
+  if (change.ranges_size() == 0) return 0;
+  return kLinkCost + std::min(sizeof(PatchHeader) + change.ranges_size(), kMaxPatchSize);
 }
 
 }  // namespace
 
-Change& Layer::change_of(PageKey key) {
-  auto found = leaves_.find(key / kLeafPages);
-  if (found == leaves_.end()) {
-    found = leaves_.emplace(key / kLeafPages, Leaf{std::pmr::vector<Change>(&heap_)}).first;
+void Layer::add_ranges(Change& change, std::string_view ranges) {
+  if (change.partial == nullptr && change.ranges.size() + ranges.size() > kMostToMerge) {
+    change.partial = std::pmr::polymorphic_allocator<>(&partial_pages_).new_object<PartialPage>();
+    memory_ += sizeof(PartialPage);
+    change.partial->add(change.ranges);
+    change.ranges.clear();
+    change.ranges.shrink_to_fit();
+  }
+  if (change.partial != nullptr) return change.partial->add(ranges);
+  if (change.ranges.empty()) change.merged_size = ranges.size();
+  change.ranges += ranges;
+  if (change.ranges.size() <= std::max<size_t>(2 * change.merged_size, kLeastToMerge)) return;
+  PartialPage merged;
+  merged.add(change.ranges);
+  change.ranges.clear();
+  merged.append_to(change.ranges);
+  change.merged_size = change.ranges.size();
+}
+
+Layer::Leaf& Layer::leaf_of(uint64_t number) {
+  Leaves::value_type*& found = found_[number % found_.size()];
+  if (found != nullptr && found->first == number) return found->second;
+  auto at = leaves_.lower_bound(number);
+  if (at == leaves_.end() || at->first != number) {
+    at = leaves_.emplace_hint(at, number, Leaf{std::pmr::vector<Change>(&heap_)});
     owed_ += kLeafCost;
     memory_ += sizeof(Leaf);
   }
-  auto& [changes, slots] = found->second;
+  found = &*at;
+  return at->second;
+}
+
+Change& Layer::change_of(PageKey key) {
+  auto& [changes, slots] = leaf_of(key / kLeafPages);
   uint16_t& slot = slots[key % kLeafPages];
   if (slot == 0) {
     memory_ -= changes.capacity() * sizeof(Change);
@@ -52,6 +69,7 @@ void Layer::add(const Patch& patch, std::optional<Link> link) {
   const PatchHeader& header = patch.header;
   if (header.kind == PatchKind::clear) {
     cleared_[static_cast<size_t>(header.space)] = true;
+    found_ = {};
     leaves_.erase(leaves_.lower_bound(page_key(header.space, 0) / kLeafPages),
                   leaves_.upper_bound(page_key(header.space, UINT32_MAX) / kLeafPages));
     return;
@@ -61,15 +79,15 @@ void Layer::add(const Patch& patch, std::optional<Link> link) {
   memory_ -= change.ranges.capacity();
   change.sum = header.sum;
   if (header.kind == PatchKind::ranges) {
-    const bool stays = link && link->block_size == 0 && change.base.size == 0 && change.ranges.empty();
+    const bool stays = link && link->block_size == 0 && change.base.size == 0 && change.ranges_size() == 0;
     if (stays) change.base = *link;
-    if (!stays) add_ranges(change, patch);
+    if (!stays) add_ranges(change, patch.payload);
   } else {
     change.whole = true;
     change.base = header.kind == PatchKind::zero ? Link{} : link.value_or(Link{});
-    change.merged_size = 0;
     change.ranges.clear();
-    if (header.kind != PatchKind::zero && !link) add_ranges(change, patch);
+    if (change.partial != nullptr) change.partial->clear();
+    if (header.kind != PatchKind::zero && !link) add_ranges(change, as_ranges(patch));
   }
   owed_ += owed_for(change);
   memory_ += change.ranges.capacity();
@@ -77,12 +95,19 @@ void Layer::add(const Patch& patch, std::optional<Link> link) {
 
 void Layer::copy(const Layer& other, PageKey first, PageKey end) {
   cleared_ = other.cleared_;
-  other.for_each(first, end, [this](PageKey key, const Change& change) { change_of(key) = change; });
+  other.for_each(first, end, [this](PageKey key, const Change& change) {
+    Change& own = change_of(key);
+    own.sum = change.sum;
+    own.base = change.base;
+    own.whole = change.whole;
+    own.ranges.clear();
+    change.append_ranges_to(own.ranges);
+  });
 }
 
 bool Layer::has_ranges(PageKey key) const {
   bool found = false;
-  for_each(key, key + 1, [&](PageKey, const Change& change) { found = !change.ranges.empty(); });
+  for_each(key, key + 1, [&](PageKey, const Change& change) { found = change.ranges_size() > 0; });
   return found;
 }
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory_resource>
 
-#include "base/changes.h"
+#include "base/ranges.h"
 #include "storage/segments/vault.h"
 
 namespace keel::storage::segments {
@@ -35,6 +35,13 @@ struct Change {
   bool whole = false;        // It starts from zeros, and hides whatever is beneath.
   uint16_t merged_size = 0;  // Of `ranges`, when they were last merged.
   std::pmr::string ranges;
+  PartialPage* partial = nullptr;  // In place of `ranges`, once those are large. The layer owns it.
+
+  size_t ranges_size() const { return partial != nullptr ? partial->size() : ranges.size(); }
+  template <class Text>
+  void append_ranges_to(Text& text) const {
+    partial != nullptr ? partial->append_to(text) : void(text.append(ranges.data(), ranges.size()));
+  }
 };
 
 class Layer {
@@ -71,11 +78,19 @@ class Layer {
     std::array<uint16_t, kLeafPages> slots{};  // For each page, 1 more than its place in `changes`; or 0.
   };
 
+  using Leaves = std::pmr::map<uint64_t, Leaf>;
+
+  Leaf& leaf_of(uint64_t number);
   Change& change_of(PageKey key);
+  void add_ranges(Change& change, std::string_view ranges);
 
   // Another thread frees a layer. Millions of small pieces given back to the core's own heap would stall it.
   std::pmr::unsynchronized_pool_resource heap_{{.largest_required_pool_block = 8 * kPageSize}};
-  std::pmr::map<uint64_t, Leaf> leaves_{&heap_};
+  std::pmr::monotonic_buffer_resource partial_pages_;
+  Leaves leaves_{&heap_};
+  // Each step through the map would miss the processor's cache. The size is odd, so that the images' first
+  // leaves have different places.
+  std::array<Leaves::value_type*, 251> found_{};
   std::array<bool, kSpaces.size()> cleared_{};
   uint64_t owed_ = 0;
   uint64_t memory_ = 0;
