@@ -17,7 +17,7 @@ keel_test(sim_test
           scenarios/call_keys_test.cc scenarios/call_outcomes_test.cc
           scenarios/calls_test.cc scenarios/vm_calls_test.cc scenarios/damage_test.cc scenarios/keys_test.cc
           scenarios/fencing_test.cc scenarios/lease_test.cc scenarios/lives_test.cc scenarios/log_test.cc scenarios/move_test.cc
-          scenarios/convoy_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc
+          scenarios/convoy_test.cc scenarios/copy_slots_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc
           scenarios/outlets_test.cc scenarios/pulse_test.cc scenarios/sickness_test.cc scenarios/sites_test.cc
           scenarios/ending_test.cc scenarios/stand_in_test.cc scenarios/bad_luck_test.cc
           scenarios/partial_failure_test.cc scenarios/bad_state_test.cc

@@ -57,6 +57,9 @@ class ThreadedStore final : public DiskStore {
                  std::function<void(std::vector<uint64_t>)> done) override {
     pass(&Store::read_sums, std::move(done), vm, range, std::move(doubted));
   }
+  void count_unused(VmId vm, PageRange range, std::function<void(uint32_t)> done) override {
+    pass(&Store::count_unused, std::move(done), vm, range);
+  }
   void begin_copy(VmId vm, Position start, Done done) override {
     pass(&Store::begin_copy, std::move(done), vm, start);
   }

@@ -31,6 +31,9 @@ class AuditedStore final : public Store {
                  std::function<void(std::vector<uint64_t>)> done) override {
     store_.read_sums(vm, range, std::move(doubted), std::move(done));
   }
+  void count_unused(VmId vm, PageRange range, std::function<void(uint32_t)> done) override {
+    store_.count_unused(vm, range, std::move(done));
+  }
   uint64_t position() const override { return store_.position(); }
   uint64_t free_bytes() const override { return store_.free_bytes(); }
 

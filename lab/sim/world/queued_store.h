@@ -40,6 +40,9 @@ class QueuedStore final : public Store {
                  std::function<void(std::vector<uint64_t>)> done) override {
     inner_.read_sums(vm, range, std::move(doubted), std::move(done));
   }
+  void count_unused(VmId vm, PageRange range, std::function<void(uint32_t)> done) override {
+    inner_.count_unused(vm, range, std::move(done));
+  }
   void begin_copy(VmId vm, Position start, Done done) override {
     inner_.begin_copy(vm, start, synced(0, std::move(done)));
   }

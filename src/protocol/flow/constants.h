@@ -68,6 +68,11 @@ inline constexpr Duration kDismissAfter = 2s;
 
 // A few copies that finish protect more VMs sooner than many that crawl.
 inline constexpr long kCopiesAtOnce = 4;
+// Those that commits wait for have slots of their own. Each begins as a short one, and after kShortCopySteps
+// needs a slot for long ones, so that a few large VMs do not hold up hundreds of small ones.
+inline constexpr long kShortUrgentCopies = 8;
+inline constexpr long kLongUrgentCopies = 4;
+inline constexpr uint64_t kShortCopySteps = 128;
 inline constexpr Duration kSavedUp = 25ms;  // How much unused rate the token bucket keeps.
 
 static_assert(kLeastBytes < kCheapEpoch && 2 * kCheapEpoch <= kFirstWindow);

@@ -370,6 +370,19 @@ TEST(CopyBudget, AllowsAFewCopiesAtOnce) {
   EXPECT_TRUE(budget.take_slot({"a"}));
 }
 
+TEST(CopyBudget, NoKindOfCopyWaitsForAnother) {
+  using enum CopyBudget::Kind;
+  CopyBudget budget(1 * MiB);
+  std::vector<CopyBudget::Slot> slots;
+  for (const auto& [kind, most] : {std::pair(background, kCopiesAtOnce),
+                                   {long_urgent, kLongUrgentCopies},
+                                   {short_urgent, kShortUrgentCopies}}) {
+    const long before = std::ssize(slots);
+    while (auto slot = budget.take_slot({"a"}, kind)) slots.push_back(std::move(slot));
+    EXPECT_EQ(std::ssize(slots) - before, most);
+  }
+}
+
 TEST(CopyBudget, AllowsOneMoreToEachHostThatHasNone) {
   CopyBudget budget(1 * MiB);
   std::vector<CopyBudget::Slot> slots;

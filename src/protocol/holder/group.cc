@@ -79,6 +79,11 @@ void Group::tick() {
   const Time now = context_.now();
   const auto counted = [&](const Member& member) { return counts(member) && votes(member); };
   feed_.urgent = 2 * std::ranges::count_if(record_.members, counted) <= std::ssize(record_.members);
+  const auto answers = [&](const Member& member) {
+    const Follower* promised = follower(member);
+    return promised != nullptr && now - promised->granted_at < timing::kSilence;
+  };
+  feed_.cut_off = 2 * std::ranges::count_if(record_.members, answers) <= std::ssize(record_.members);
   if (const Feeder* own = followers_.at(context_.self()).feeder.get()) feed_.own_vote = own->vote();
   read_lives();
   release();

@@ -14,15 +14,15 @@ constexpr Duration kDoubtRecord = 300ms;
 Vm::Source::Source(Context& context, Replica& replica, const HostId& to, const Fetch& fetch)
     : claimant(fetch.claimant),
       whole(replica.whole()),
-      feed{context,
-           replica,
-           replica.log(),
-           [&replica](CheckpointNumber) { replica.disown("a checkpoint has changed in memory"); },
-           replica.log().last().number,
-           replica.log().last().number,
-           replica.committed(),
-           0,
-           true},
+      feed{
+          .context = context,
+          .local = replica,
+          .log = replica.log(),
+          .on_damage = [&replica](CheckpointNumber) { replica.disown("a checkpoint has changed in memory"); },
+          .own_vote = replica.log().last().number,
+          .adopted = replica.log().last().number,
+          .committed = replica.committed(),
+          .urgent = true},
       feeder(feed, to, fetch.claimant, fetch.log) {}
 
 const VmRecord* Vm::record() const {

@@ -131,6 +131,8 @@ class Store {
   // bytes fail its sum gets kLostSum.
   virtual void read_sums(VmId vm, PageRange range, std::vector<uint32_t> doubted,
                          std::function<void(std::vector<uint64_t>)> done) = 0;
+  // How many of the range's first pages are known to be zeros. It reads nothing, however long the range is.
+  virtual void count_unused(VmId vm, PageRange range, std::function<void(uint32_t)> done) = 0;
 
   // Catching up by copy, with `copying_over` saved first. Both are calls on the log. `begin_copy` applies
   // all of the log, and starts an empty one after `start`. Pages are in the images once `done` runs, and

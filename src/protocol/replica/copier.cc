@@ -4,15 +4,24 @@ namespace keel {
 namespace {
 
 constexpr uint32_t kComparePages = 2048;
-// Every VM has 4 GiB of state, nearly all of it unused, which would be most of a small VM's copy.
-constexpr uint32_t kStatePagesRead = 16 * kComparePages;
+// Below the tenth level, a replica may list the sums of an unused range too.
+constexpr uint32_t kMostUnusedListed = 16 * kComparePages;
 constexpr size_t kShipPages = 64;
 constexpr size_t kInFlight = 8;  // Comparisons, and as many shipments.
 constexpr Duration kUnanswered = 400ms;
 
+PageRange without_first(PageRange range, uint32_t pages) {
+  return {range.space, range.first + pages, range.count - pages};
+}
+
+uint64_t digest_of_unused(uint32_t pages) {
+  static const std::vector<uint64_t> zeros(kMostUnusedListed);
+  return pages > zeros.size() ? 0 : digest_of(std::span(zeros).first(pages));
+}
+
 }  // namespace
 
-uint64_t digest_of(const std::vector<uint64_t>& sums) {
+uint64_t digest_of(std::span<const uint64_t> sums) {
   return hash64({reinterpret_cast<const char*>(sums.data()), sums.size() * sizeof(uint64_t)});
 }
 
@@ -30,14 +39,25 @@ void Copier::tick() {
   if (stage_ == Stage::finished) return;
   const Peer& peer = feed_.context.peers[to_];
   if (peer.silent(now) || peer.disk_stalled || !feed_.local.whole()) return slot_.reset();
+  if (is_urgent() && stage_ <= Stage::filling && !has_slot()) ++ticks_in_line_;
   if (stage_ == Stage::queued) return begin();
   if (now - asked_at_ > kUnanswered) ask_again();
   pump();
 }
 
+// A copy that has become urgent keeps its slot until it has a better one.
 bool Copier::has_slot() {
-  if (!slot_) slot_ = feed_.context.copies.take_slot(to_);
-  return slot_ || feed_.urgent;
+  using enum flow::CopyBudget::Kind;
+  const auto kind = !is_urgent()                          ? background
+                    : steps_done_ < flow::kShortCopySteps ? short_urgent
+                                                          : long_urgent;
+  if (slot_ && slot_kind_ == kind) return true;
+  auto slot = feed_.context.copies.take_slot(to_, kind);
+  if (slot || slot_kind_ != background) {
+    slot_ = std::move(slot);
+    slot_kind_ = kind;
+  }
+  return slot_ != nullptr;
 }
 
 void Copier::begin() {
@@ -81,7 +101,7 @@ void Copier::pump() {
     return;
   constexpr size_t kBytes = kShipPages * kPageSize;
   while (!waiting_.empty() && shipping_.size() < kInFlight &&
-         (feed_.urgent || (context.copies.has_room(now) && sender_.may_send(kBytes, now)))) {
+         (is_urgent() || (context.copies.has_room(now) && sender_.may_send(kBytes, now)))) {
     auto& [step, shipment] = *shipping_.emplace(++last_step_, std::move(waiting_.front())).first;
     waiting_.pop_front();
     const auto bytes = static_cast<uint32_t>(shipment.pages.size() * kPageSize);
@@ -93,7 +113,7 @@ void Copier::pump() {
   while (comparing_.size() < kInFlight && waiting_.size() < 2 * kInFlight) {
     const auto range = next_range();
     if (!range) break;
-    compare(*range);
+    survey(*range);
   }
   if (!comparing_.empty() || !waiting_.empty() || !shipping_.empty()) return;
   stage_ = Stage::ending;
@@ -110,49 +130,70 @@ uint32_t Copier::pages_of(Space space) const {
 }
 
 std::optional<PageRange> Copier::next_range() {
+  if (!rests_.empty()) {
+    const PageRange rest = rests_.back();
+    rests_.pop_back();
+    return rest;
+  }
   const ImageSizes& sizes = feed_.local.meta().sizes;
   for (; space_ < kSpaces.size(); ++space_, page_ = 0) {
     const Space space = kSpaces[space_];
     // The room for keys may grow during a copy, which changes the places of the pages after it.
     const uint32_t place = sizes.place_of(space, page_);
     if (place >= pages_of(space)) continue;
-    const uint32_t most = space == Space::state ? kStatePagesRead : kComparePages;
     const PageRange range{space, sizes.page_at(space, place),
-                          std::min({pages_of(space) - place, sizes.run_at(space, place), most})};
+                          std::min(pages_of(space) - place, sizes.run_at(space, place))};
     page_ = range.first + range.count;
     return range;
   }
   return std::nullopt;
 }
 
-void Copier::compare(PageRange range) {
-  const uint64_t step = ++last_step_;
-  comparing_[step] = {range};
-  auto take = [this, step, range](const std::vector<uint64_t>& sums) {
-    comparing_.erase(step);
-    compare_in_parts(range, sums);
-  };
-  feed_.context.ports.store.read_sums(route_.vm, range, {}, life_.guard(take));
+void Copier::put_back(PageRange range, uint32_t taken) {
+  if (taken < range.count) rests_.push_back(without_first(range, taken));
 }
 
-// A part that differs is answered with all its sums. So only unused pages, which seldom differ, make long
-// ones.
-void Copier::compare_in_parts(PageRange range, std::span<const uint64_t> sums) {
-  for (uint32_t first = range.first; !sums.empty();) {
-    const size_t alike =
-        std::ranges::find_if(sums, [&](uint64_t sum) { return sum != sums[0]; }) - sums.begin();
-    const auto part = sums.first(std::min(sums.size(), std::max<size_t>(alike, kComparePages)));
-    const auto count = static_cast<uint32_t>(part.size());
-    const uint64_t step = ++last_step_;
-    send(step, comparing_[step] = {{range.space, first, count}, std::vector(part.begin(), part.end())});
-    first += count;
-    sums = sums.subspan(count);
-  }
+// Every VM has 11 GiB of state, nearly all of it unused, which would be most of a small VM's copy.
+void Copier::survey(PageRange range) {
+  const uint64_t step = ++last_step_;
+  comparing_[step] = {range};
+  const auto take = [this, step, range](uint32_t unused) {
+    comparing_.erase(step);
+    if (unused < std::min(range.count, kComparePages)) {
+      compare_start_of(range);
+    } else {
+      if (feed_.context.level() < kTenthLevel) unused = std::min(unused, kMostUnusedListed);
+      compare_unused({range.space, range.first, unused});
+      put_back(range, unused);
+    }
+    pump();
+  };
+  feed_.context.ports.store.count_unused(route_.vm, range, life_.guard(take));
+}
+
+void Copier::compare_unused(PageRange range) {
+  const uint64_t step = ++last_step_;
+  send(step, comparing_[step] = {range, std::vector<uint64_t>()});
+}
+
+void Copier::compare_start_of(PageRange range) {
+  const PageRange start{range.space, range.first, std::min(range.count, kComparePages)};
+  put_back(range, start.count);
+  const uint64_t step = ++last_step_;
+  comparing_[step] = {start};
+  const auto take = [this, step](std::vector<uint64_t> sums) {
+    Comparison& comparison = comparing_.at(step);
+    comparison.sums = std::move(sums);
+    send(step, comparison);
+  };
+  feed_.context.ports.store.read_sums(route_.vm, start, {}, life_.guard(take));
 }
 
 void Copier::send(uint64_t step, Comparison& comparison) {
   comparison.sent_after = last_step_;
-  feed_.context.send(to_, CopyCompare{route_, pass_, comparison.range, digest_of(*comparison.sums), step});
+  const bool unused = comparison.sums->empty();
+  const uint64_t digest = unused ? digest_of_unused(comparison.range.count) : digest_of(*comparison.sums);
+  feed_.context.send(to_, CopyCompare{route_, pass_, comparison.range, digest, step, unused});
 }
 
 void Copier::on(const CopySums& theirs) {
@@ -161,10 +202,12 @@ void Copier::on(const CopySums& theirs) {
   const auto found = comparing_.find(theirs.step);
   if (found == comparing_.end() || !found->second.sums) return;
   const auto& [range, mine, sent_after] = found->second;
-  if (!theirs.sums.empty() && theirs.sums.size() != range.count) return;
+  if ((!theirs.sums.empty() && theirs.sums.size() != range.count) || theirs.unsure > range.count) return;
+  if (theirs.sums.empty()) covered_ += range.count - theirs.unsure;
+  if (theirs.unsure > 0) compare_start_of(without_first(range, range.count - theirs.unsure));
   Shipment shipment{range.space};
-  for (uint32_t index = 0; index < range.count; ++index) {
-    if (!theirs.sums.empty() && theirs.sums[index] != (*mine)[index])
+  for (uint32_t index = 0; index < theirs.sums.size(); ++index) {
+    if (theirs.sums[index] != (mine->empty() ? 0 : (*mine)[index]))
       shipment.pages.push_back(range.first + index);
     ++shipment.covers;
     if (shipment.pages.size() == kShipPages) waiting_.push_back(std::exchange(shipment, {range.space}));

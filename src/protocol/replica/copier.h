@@ -6,7 +6,7 @@
 
 namespace keel {
 
-uint64_t digest_of(const std::vector<uint64_t>& sums);
+uint64_t digest_of(std::span<const uint64_t> sums);
 
 class Copier {
  public:
@@ -32,12 +32,13 @@ class Copier {
   // had.
   CheckpointNumber may_apply() const;
   void describe(FollowerStatus& status) const;
-  uint64_t steps_done() const { return steps_done_; }
+  // It also rises while an urgent copy waits for others, as to give up would only lengthen the line.
+  uint64_t steps_done() const { return steps_done_ + ticks_in_line_; }
 
  private:
   struct Comparison {
     PageRange range;
-    std::optional<std::vector<uint64_t>> sums;
+    std::optional<std::vector<uint64_t>> sums;  // Once they are read. Empty for an unused range.
     uint64_t sent_after = UINT64_MAX;  // The latest step that had been numbered when it was last sent.
   };
   struct Shipment {
@@ -48,13 +49,16 @@ class Copier {
     uint64_t sent_after = UINT64_MAX;
   };
 
+  bool is_urgent() const { return feed_.urgent && !feed_.cut_off; }
   bool has_slot();
   void begin();
   void pump();
   uint32_t pages_of(Space space) const;
   std::optional<PageRange> next_range();
-  void compare(PageRange range);
-  void compare_in_parts(PageRange range, std::span<const uint64_t> sums);
+  void survey(PageRange range);
+  void compare_unused(PageRange range);
+  void compare_start_of(PageRange range);
+  void put_back(PageRange range, uint32_t taken);
   void send(uint64_t step, Comparison& comparison);
   void ship(uint64_t step, Shipment& shipment);
   void ask_again();
@@ -67,6 +71,7 @@ class Copier {
   Position replica_last_;
   uint64_t pass_;
   flow::CopyBudget::Slot slot_;
+  flow::CopyBudget::Kind slot_kind_ = flow::CopyBudget::Kind::background;
   flow::Path::Sender sender_;
   Stage stage_ = Stage::queued;
   Position start_;
@@ -76,12 +81,14 @@ class Copier {
 
   size_t space_ = 0;  // With `page_`, the next to compare.
   uint32_t page_ = 0;
+  std::vector<PageRange> rests_;  // Of ranges before that, which are yet to be compared.
   uint64_t last_step_ = kCopyBeginStep;
   std::map<uint64_t, Comparison> comparing_;  // By step, until it is answered.
   std::deque<Shipment> waiting_;
   std::map<uint64_t, Shipment> shipping_;
 
   uint64_t steps_done_ = 0;
+  uint64_t ticks_in_line_ = 0;
   uint64_t covered_ = 0;
   uint64_t bytes_ = 0;
   Lifetime life_;

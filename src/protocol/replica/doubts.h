@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -30,8 +31,9 @@ class Doubts {
   std::vector<uint32_t> within(const PageRange& range) const {
     const std::vector<bool>& pages = pages_[static_cast<size_t>(range.space)];
     std::vector<uint32_t> doubted;
-    for (uint32_t page = range.first; page < range.first + range.count; ++page) {
-      if (all_ || (page < pages.size() && pages[page])) doubted.push_back(page);
+    const size_t end = std::min<size_t>(range.first + range.count, all_ ? SIZE_MAX : pages.size());
+    for (uint32_t page = range.first; page < end; ++page) {
+      if (all_ || pages[page]) doubted.push_back(page);
     }
     return doubted;
   }

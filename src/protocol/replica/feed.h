@@ -17,7 +17,10 @@ struct Feed {
   CheckpointNumber keep_after = 0;
   CheckpointNumber last_output = 0;  // Nobody waits for a later checkpoint, or would miss one.
   Time answered_at = kLongAgo;       // When the guest last gave an output, or had no input to answer.
-  bool urgent = false;               // Commits wait for a copy, so the host's copy budget does not apply.
+  bool urgent = false;               // Nothing commits until another replica has caught up.
+  // No majority of members is in touch, so no copy could bring commits back. This host's own lateness looks
+  // the same, and must not bring it more work.
+  bool cut_off = false;
 };
 
 }  // namespace keel

@@ -67,6 +67,14 @@ void Replica::on(const HostId& from, const CopyCompare& compare) {
   if (range.count > 0 && (!sizes.has(range.space, range.first) ||
                           range.count > sizes.run_at(range.space, sizes.place_of(range.space, range.first))))
     return ask_for_record(from);
+  if (compare.unused) {
+    const auto tell = [this, from, compare](uint32_t unused) {
+      ++work_done_;
+      const uint32_t unsure = compare.range.count - unused;
+      context_.send(from, CopySums{compare.route, compare.pass, compare.range, {}, compare.step, unsure});
+    };
+    return context_.ports.store.count_unused(meta_.vm, range, life_.guard(tell));
+  }
   const auto answer = [this, from, compare](std::vector<uint64_t> sums) {
     // The sender's disk may have failed at the same page, which must not pass for agreement.
     std::ranges::replace(sums, kLostSum, kLostSum - 1);

@@ -179,6 +179,7 @@ struct Fetch {
 struct Prepare {
   Route route;
   std::optional<VmRecord> claim;  // For any backup to swap in, as the lease store does not answer the holder.
+  bool unhurried = false;         // The guest is well where it is, so the heir may load its memory first.
 };
 
 struct Prepared {
@@ -251,6 +252,8 @@ struct CopyCompare {
   PageRange range;
   uint64_t digest = 0;  // Of the sender's sums.
   uint64_t step = 0;
+  // The sender has only zeros there. From the tenth level on such a range has any length, and no digest.
+  bool unused = false;
 };
 
 struct CopySums {
@@ -259,6 +262,8 @@ struct CopySums {
   PageRange range;
   std::vector<uint64_t> sums;  // Empty if they match the digest.
   uint64_t step = 0;
+  // In place of sums, for an unused range: so many of its last pages may not be zeros here.
+  uint32_t unsure = 0;
 };
 
 struct CopyPages {

@@ -169,7 +169,7 @@ KEEL_FIELDS(Promise, (1, route), (2, sent_at), (3, freshness), (4, log), (5, ear
             (20, terms), (21, seating));
 KEEL_FIELDS(Refusal, (1, route), (2, promised));
 KEEL_FIELDS(Fetch, (1, route), (2, claimant), (3, log));
-KEEL_FIELDS(Prepare, (1, route), (70, claim));
+KEEL_FIELDS(Prepare, (1, route), (70, claim), (922, unhurried));
 KEEL_FIELDS(Prepared, (1, route));
 KEEL_FIELDS(Handover, (1, record), (2, released), (3, committed), (4, lives));
 template <>
@@ -179,8 +179,8 @@ KEEL_FIELDS(Append, (1, route), (2, round), (3, adopted), (4, previous), (5, che
 KEEL_FIELDS(Appended, (1, route), (2, durable), (3, applied), (4, stamped), (250, stored));
 KEEL_FIELDS(Rejected, (1, route), (2, round), (3, log), (4, damaged));
 KEEL_FIELDS(CopyBegin, (1, route), (2, pass), (3, last), (4, adopted), (5, start));
-KEEL_FIELDS(CopyCompare, (1, route), (2, pass), (3, range), (4, digest), (5, step));
-KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step));
+KEEL_FIELDS(CopyCompare, (1, route), (2, pass), (3, range), (4, digest), (5, step), (920, unused));
+KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step), (921, unsure));
 KEEL_FIELDS(CopyPages, (1, route), (2, pass), (3, step), (4, changes), (5, as_of));
 KEEL_FIELDS(CopyEnd, (1, route), (2, pass), (3, whole_at));
 KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages));

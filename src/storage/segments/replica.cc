@@ -197,6 +197,17 @@ void Replica::read_sums(PageRange range, std::vector<uint32_t> doubted,
       std::move(done));
 }
 
+void Replica::count_unused(PageRange range, std::function<void(uint32_t)> done) {
+  order_.add(Kind::images, [this, life = life_, range, done = std::move(done)] {
+    const PageKey first = page_key(range.space, range.first);
+    const PageKey end = first + range.count;
+    const auto leaf = life->doomed ? std::optional<uint64_t>(0) : held().index->next_leaf(first / kLeafPages);
+    const auto unused =
+        static_cast<uint32_t>(std::clamp(leaf ? *leaf * kLeafPages : end, first, end) - first);
+    parts_.disk.after({}, finishing(Kind::images, [done, unused] { done(unused); }));
+  });
+}
+
 void Replica::begin_copy(Position start, Done done) {
   log_in_turn(
       Kind::alone, [record = ResetRecord{vm_, start}] { return record; }, std::move(done));

@@ -45,6 +45,7 @@ class Replica {
   void read_pages(Space space, std::vector<uint32_t> pages, Callback<Bytes> done);
   void read_sums(PageRange range, std::vector<uint32_t> doubted,
                  std::function<void(std::vector<uint64_t>)> done);
+  void count_unused(PageRange range, std::function<void(uint32_t)> done);
   void begin_copy(Position start, Done done);
   void write_pages(Bytes changes, Done done);
   void fill_hole(const Checkpoint& checkpoint, Done done);

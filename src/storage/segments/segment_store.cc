@@ -99,6 +99,10 @@ class SegmentStore final : public DiskStore {
     replica(vm).read_sums(range, std::move(doubted), std::move(done));
   }
 
+  void count_unused(VmId vm, PageRange range, std::function<void(uint32_t)> done) override {
+    replica(vm).count_unused(range, std::move(done));
+  }
+
   void begin_copy(VmId vm, Position start, Done done) override {
     replica(vm).begin_copy(start, std::move(done));
   }
