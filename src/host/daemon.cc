@@ -269,9 +269,13 @@ class Daemon : Observer {
         return make_outlet(api_.executor(), config_, name, tls_, lasting_.outlet_trust);
       });
     });
+    const auto watch_memory = [this](VmId vm, const std::weak_ptr<const MemoryWatcher>& watcher) {
+      return store_->open_reader(vm).map([&](const auto& reader) { reader->watch_memory(watcher); });
+    };
     machines_ = make_machines(core, {.runner = lasting_.runner,
                                      .open_images = [this](VmId vm) { return open_images(vm); },
-                                     .load = [this] { return core_.load(); }});
+                                     .load = [this] { return core_.load(); },
+                                     .watch_memory = watch_memory});
     const HttpClientOptions to_hosts{.source = source, .spare_connections = 0};
     http_.emplace(worker_.executor(), tls_, to_hosts);
     errand_http_.emplace(errands_.executor(), tls_, to_hosts);

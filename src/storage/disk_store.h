@@ -43,6 +43,10 @@ class ImageReader {
   virtual Result<> read(PageRange range, const PageSink& sink) const = 0;
   // The first page from this one on that may not be zeros; UINT32_MAX if there is none.
   virtual uint32_t next_used(Space space, uint32_t page) const = 0;
+  // For as long as it exists, `watcher` hears of each change to the memory, before any read can show that.
+  // It runs on the store's thread, and must not call the store.
+  using Watcher = std::function<void(uint32_t first, uint32_t count)>;
+  virtual void watch_memory(std::weak_ptr<const Watcher> watcher) const = 0;
 };
 
 struct StoreStats {

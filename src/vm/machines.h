@@ -21,11 +21,17 @@ using ReadPages =
 // Called on the executor, inside `start`.
 using OpenImages = std::function<Result<ReadPages>(VmId)>;
 
+// Likewise. While the watcher exists, it is to hear of each change to the memory image before any read can
+// show that, on any thread.
+using MemoryWatcher = std::function<void(uint32_t first, uint32_t count)>;
+using WatchMemory = std::function<Result<>(VmId, std::weak_ptr<const MemoryWatcher>)>;
+
 struct MachineOptions {
   std::filesystem::path runner;  // The keel-runner program.
   OpenImages open_images;
   Tracker tracker = Tracker::automatic;
   std::function<double()> load = [] { return 0.0; };  // Of the core's thread, as EventLoop gives it.
+  WatchMemory watch_memory;                           // Without it, a prepared runner loads nothing.
 };
 
 // Use it, and its machines, only on the executor's one thread; callbacks run there too. It must outlive

@@ -15,6 +15,8 @@ constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
 constexpr Duration kLastCheckpoint = 500ms;
 // The backups are asked to make a claim that has been unanswered for this long.
 constexpr Duration kClaimOverdue = 250ms;
+constexpr std::array kReasonsToHurry{Complaint::out_of_service, Complaint::cannot_run, Complaint::slow_disk,
+                                     Complaint::no_outlet};
 
 }  // namespace
 
@@ -80,7 +82,14 @@ void Holder::consider_leaving() {
     context_.next_handover = std::max(context_.next_handover, now - timing::kTick) + kSpacing;
   }
   leaving_->asked_at = now;
-  context_.send(leaving_->heir, Prepare{group_.followers().at(leaving_->heir).promise->route});
+  // In a planned move the heir may first load the guest's memory, unless the guest is at risk or useless
+  // here.
+  const Goal& goal = group_.record().goal;
+  const auto has = std::bind_front(&Complaints::has, &complaints_);
+  const bool unhurried = goal.run && goal.primary && primary_ && has_lease() && !context_.leaving &&
+                         std::ranges::none_of(kReasonsToHurry, has);
+  const Route& route = group_.followers().at(leaving_->heir).promise->route;
+  context_.send(leaving_->heir, Prepare{.route = route, .unhurried = unhurried});
 }
 
 // This host is to claim anew. Without the lease store it could not, so the VM is better left running.

@@ -11,8 +11,21 @@ void Warmup::on(const HostId& from, const Prepare& prepare) {
   if (!local_.admit(from, prepare.route) || !local_.images_will_hold()) return;
   if (!reading_ && !journal_) local_.note(EventKind::preparing, local_.meta().promised);
   begin();
-  if (journal_) return context_.send(from, Prepared{prepare.route});
   answer_ = {from, {prepare.route}};
+  unhurried_ = prepare.unhurried;
+  if (unhurried_ && memory_ == Memory::untouched) {
+    memory_ = Memory::loading;
+    context_.ports.machines.preload(local_.meta().vm, life_.guard([this] {
+      memory_ = Memory::loaded;
+      answer_if_warm();
+    }));
+  }
+  answer_if_warm();
+}
+
+void Warmup::answer_if_warm() {
+  if (!journal_ || (unhurried_ && memory_ != Memory::loaded)) return;
+  if (const auto answer = std::exchange(answer_, std::nullopt)) context_.send(answer->first, answer->second);
 }
 
 void Warmup::begin() {
@@ -22,6 +35,7 @@ void Warmup::begin() {
   if (reading_ || journal_) return;
   const ReplicaMeta& meta = local_.meta();
   standby_ = context_.ports.machines.prepare(meta.vm, meta.name, meta.sizes.of_guest());
+  memory_ = Memory::untouched;
   reading_ = true;
   followed_ = local_.log().position(*holding);
   local_.on_applying = life_.guard([this](const Checkpoint& checkpoint) { follow(checkpoint); });
@@ -31,13 +45,11 @@ void Warmup::begin() {
 
 void Warmup::on_read(const Result<Bytes>& image) {
   reading_ = false;
-  const auto answer = std::exchange(answer_, std::nullopt);
   auto loaded = image.and_then(Journal::load);
   const auto follows = [&](const Checkpoint& checkpoint) { return loaded->follow(checkpoint).has_value(); };
   if (loaded && std::ranges::all_of(std::exchange(meanwhile_, {}), follows)) {
     journal_ = std::move(*loaded);
-    if (answer) context_.send(answer->first, answer->second);
-    return;
+    return answer_if_warm();
   }
   if (!image) local_.mark_damaged(image.error().message);
   drop_journal();

@@ -212,6 +212,9 @@ class Machines {
 
   // Does ahead of `start` all that does not depend on what the images hold, so they may go on changing.
   virtual Standby prepare(VmId vm, const std::string& name, ImageSizes sizes) = 0;
+  // Has the prepared runner load the memory too, and load again what changes. `done` runs once it has been
+  // through all of it or has given up, perhaps before this returns, and never after the Standby has gone.
+  virtual void preload(VmId /*vm*/, const std::function<void()>& done) { done(); }
 
   // Resumes the guest from the local replica's images, which from now on take only this machine's own
   // epochs. It does not run before its first `lease_until`.

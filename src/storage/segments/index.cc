@@ -258,6 +258,7 @@ void Index::add(const Checkpoint& checkpoint, const Extents& body) {
   };
 
   const std::lock_guard lock(mutex_);
+  tell_watchers(parts);
   uint64_t offset = 0;
   for (const Bytes& part : parts) {
     std::string_view rest = part.view();
@@ -267,6 +268,26 @@ void Index::add(const Checkpoint& checkpoint, const Extents& body) {
       offset += size;
     }
   }
+}
+
+void Index::watch_memory(std::weak_ptr<const Watcher> watcher) const {
+  const std::lock_guard lock(mutex_);
+  watchers_.push_back(std::move(watcher));
+}
+
+void Index::tell_watchers(const std::array<Bytes, 2>& changes) {
+  std::erase_if(watchers_, [&](const auto& weak) {
+    const auto watcher = weak.lock();
+    if (!watcher) return true;
+    for (const Bytes& part : changes) {
+      for (std::string_view rest = part.view(); const auto patch = take_patch(rest);) {
+        if (patch->header.space != Space::memory) continue;
+        patch->header.kind == PatchKind::clear ? (*watcher)(0, UINT32_MAX)
+                                               : (*watcher)(patch->header.page, 1);
+      }
+    }
+    return false;
+  });
 }
 
 View Index::view(std::span<const std::pair<PageKey, PageKey>> ranges) const {

@@ -133,6 +133,9 @@ class Index {
   // Enters the patches of a valid checkpoint whose body lies in `body`. It reads and writes nothing.
   void add(const Checkpoint& checkpoint, const Extents& body);
 
+  using Watcher = std::function<void(uint32_t first, uint32_t count)>;  // See ImageReader::watch_memory.
+  void watch_memory(std::weak_ptr<const Watcher> watcher) const;
+
   // True only for these ranges of pages, each given as its first and its end.
   View view(std::span<const std::pair<PageKey, PageKey>> ranges) const;
   View view(PageKey first, PageKey end) const { return view({{std::pair(first, end)}}); }
@@ -149,8 +152,10 @@ class Index {
 
  private:
   bool may_stay(const Patch& patch) const;  // In the log.
+  void tell_watchers(const std::array<Bytes, 2>& changes);
 
   mutable std::mutex mutex_;
+  mutable std::vector<std::weak_ptr<const Watcher>> watchers_;
   View sealed_;
   std::shared_ptr<Layer> top_ = std::make_shared<Layer>();
 };

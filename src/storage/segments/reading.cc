@@ -41,6 +41,10 @@ class IndexReader final : public ImageReader {
     return leaf && space_of(*leaf * kLeafPages) == space ? page_of(*leaf * kLeafPages) : UINT32_MAX;
   }
 
+  void watch_memory(std::weak_ptr<const Watcher> watcher) const override {
+    if (const auto index = index_.lock()) index->watch_memory(std::move(watcher));
+  }
+
  private:
   const std::weak_ptr<const Index> index_;
   mutable std::atomic<PageKey> last_given_ = kEndOfPages;
