@@ -49,6 +49,7 @@ Result<Site> Site::start(const Workload& workload, cluster::LocalOptions where) 
   where.racks = workload.racks;
   where.poll_us = workload.poll_us;
   where.payments_outlet = std::ranges::any_of(workload.classes, &VmClass::pays_by_calls);
+  where.payments_http2 = workload.calls_use_http2;
   where.backups = workload.backups;
   where.sites = workload.sites;
   where.site_delay_ms = workload.site_delay_ms;

@@ -164,6 +164,7 @@ void read_service(const TomlTable& in, Workload& workload) {
   }
   workload.lose_reply = share(in, "lose_reply");
   workload.shared_keys = in.get<uint32_t>("shared_keys", 0);
+  workload.calls_use_http2 = in.one_of("http", {"1.1", "2"}, 0) == 1;
 }
 
 void read_holds(const TomlTable& in, Workload& workload) {

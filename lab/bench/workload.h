@@ -168,6 +168,7 @@ struct Workload {
   double reply_p99_ms = 0;
   double lose_reply = 0;
   uint32_t shared_keys = 0;
+  bool calls_use_http2 = false;
 
   std::vector<VmClass> classes;
   std::vector<Spike> spikes;

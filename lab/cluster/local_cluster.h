@@ -28,7 +28,8 @@ struct LocalOptions {
   size_t lease_members = 0;      // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
   bool etcd_outlet = false;      // Guests' swaps go to the lease store's etcd, not to the bank.
   bool payments_outlet = false;  // Adds the outlet `payments`, for keyed calls to the bank.
-  double repair_after_s = 30;    // How long a host may be away before its replicas are rebuilt elsewhere.
+  bool payments_http2 = false;
+  double repair_after_s = 30;  // How long a host may be away before its replicas are rebuilt elsewhere.
   bool no_stand_ins = false;
   std::filesystem::path outlets;  // A file of outlets' tables, as in keeld.toml, for every host.
   bool backups = false;  // Of every VM, to `backups` in the directory, for the key in `backup.key` there.

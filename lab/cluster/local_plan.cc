@@ -131,7 +131,7 @@ LeaseMemberSpec describe_member(const Shape& shape, uint64_t index) {
 }
 
 // Each host shows the bank its own certificate.
-HttpOutletConfig payments_at(const Address& bank) {
+HttpOutletConfig payments_at(const Address& bank, bool http2) {
   const TlsFiles files = tls_files({});
   return {.address = bank,
           .authority = to_string(bank),
@@ -141,7 +141,7 @@ HttpOutletConfig payments_at(const Address& bank) {
           .key = files.key,
           .terms = {.key_header = "Idempotency-Key", .key_lifetime = 24h},
           .idle = 60s,
-          .http2 = true};
+          .http2 = http2};
 }
 
 ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
@@ -163,7 +163,8 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   OutletConfig& outlet = spec.shared.outlets[kDefaultOutlet];
   if (!shape.etcd_outlet) outlet.addresses = {*spec.bank};
   outlet.kind = shape.etcd_outlet ? OutletKind::etcd : OutletKind::bank;
-  if (options.payments_outlet) spec.shared.http_outlets["payments"] = payments_at(*spec.bank);
+  if (options.payments_outlet)
+    spec.shared.http_outlets["payments"] = payments_at(*spec.bank, options.payments_http2);
   spec.shared.memory_mib = spec.shared.disk_mib = kCapacityMib;
   spec.shared.log_mib = std::min(spec.shared.log_mib, kSharedLogMib / shape.hosts);
   spec.shared.repair_after_s = options.repair_after_s;
