@@ -84,12 +84,19 @@ void Router::on(const HostId& from, Submit submit) {
   const bool needs_age = submit.tells_age && submit.submission.idempotency;
   const std::optional<Duration> on_link = link_times_.time_since(submit.last_question, context_.now());
   if (on_link) submit.submission.count_wait(*on_link);
+  bool asks_age = needs_age && (!on_link || *on_link > LinkTimes::kFresh);
+  if (asks_age) {
+    // Behind a backlog every bound is stale, and one question renews it for all that follow.
+    Time& questioned_at = questioned_at_.try_emplace(from, kLongAgo).first->second;
+    asks_age = !on_link || context_.now() - questioned_at >= LinkTimes::kFresh / 4;
+    if (asks_age) questioned_at = context_.now();
+  }
   add({.submission = std::move(submit.submission),
        .done = std::move(answer),
        .origin = Origin{from, submit.call},
        .expected = submit.generation,
        .awaits_age = needs_age && !on_link,
-       .asks_age = needs_age && (!on_link || *on_link > LinkTimes::kFresh)});
+       .asks_age = asks_age});
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
@@ -98,6 +105,9 @@ void Router::on(const HostId& from, Submitted submitted) {
   const std::set<uint64_t> repeats = std::move(found->second.repeats);
   const std::set<uint64_t> behind = std::move(found->second.behind);
   if (auto* reply = std::get_if<std::string>(&submitted.answer)) {
+    Waiting& waiting = *found->second.waiting;
+    waiting.last_replied = std::max(waiting.last_replied, submitted.call);
+    waiting.replied_at = context_.now();
     if (submitted.is_at_hand) *reply = found->second.submission.reply_at_hand.view();
     const Bytes at_hand = behind.empty() ? Bytes() : Bytes(std::string(*reply));
     for (const uint64_t id : repeats) finish(id, Answer{*reply, from});
@@ -378,24 +388,44 @@ void Router::expire_calls() {
 void Router::tick() {
   const Time now = context_.now();
   expire_calls();
-  const bool sweep = now - swept_at_ >= timing::kRetry;
-  if (sweep) swept_at_ = now;
+  const bool sweeps = now - swept_at_ >= timing::kRetry;
+  if (sweeps) swept_at_ = now;
   std::erase_if(waiting_, [](const auto& waiting) { return waiting.second.calls.empty(); });
   for (auto& [name, waiting] : waiting_) {
     if (waiting.calls.empty() || now - calls_.at(*waiting.calls.begin()).began < timing::kTick ||
         local_primary_(name) != nullptr) {
       continue;
     }
-    look_for(name, waiting);
-    if (sweep) reroute(name);
+    if (now - unheard_since(waiting) >= timing::kTick) look_for(name, waiting);
+    if (sweeps) sweep(waiting);
   }
+}
+
+// While a VM works through a backlog, the calls that no later one has passed are only waiting for their turn.
+// Reminders of them all would take the more of both hosts, the further behind they were.
+void Router::sweep(const Waiting& waiting) {
+  const Time now = context_.now();
+  const bool replies = now - waiting.replied_at < kResend;
+  std::vector<uint64_t> ids;
+  for (const uint64_t id : waiting.calls) {
+    // An old one must be known to be awaited by the time that it could expire.
+    if (replies && id > waiting.last_replied && now - calls_.at(id).began < timing::kSubmit - kStillAwaited)
+      break;
+    ids.push_back(id);
+  }
+  for (const uint64_t id : ids) route(id);
+}
+
+// A reply shows where the VM's primary is, however long other calls have waited.
+Time Router::unheard_since(const Waiting& waiting) const {
+  return std::max(calls_.at(*waiting.calls.begin()).began, waiting.replied_at);
 }
 
 void Router::look_for(const std::string& name, Waiting& waiting) {
   const Time now = context_.now();
   const VmRecord* record = context_.directory.find(name);
   const bool known = record != nullptr && !record->goal.deleted;
-  const Time waiting_since = calls_.at(*waiting.calls.begin()).began;
+  const Time waiting_since = unheard_since(waiting);
   // Each will also tell this host of the VM's next record.
   if (known && now - waiting.asked_at >= timing::kRetry) {
     waiting.asked_at = now;

@@ -69,6 +69,8 @@ class Router {
     // The latest call for each client and number, and for each idempotency key.
     boost::unordered_flat_map<std::pair<std::string, uint64_t>, uint64_t> sent_on;
     boost::unordered_flat_map<std::string, uint64_t> sent_with_key;
+    uint64_t last_replied = 0;  // The latest call to which another host has given the VM's reply.
+    Time replied_at = kLongAgo;
     Time asked_at = kLongAgo;
     Time asked_all_at = kLongAgo;
     Time next_read = kLongAgo;
@@ -89,6 +91,8 @@ class Router {
   Submission next_try(const Call& call) const;
   void decline(uint64_t id, const VmRecord& record);
   void end_with_its_vm(uint64_t id);
+  void sweep(const Waiting& waiting);
+  Time unheard_since(const Waiting& waiting) const;
   void look_for(const std::string& name, Waiting& waiting);
   void on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record);
   std::vector<uint64_t> calls_for(const std::string& name) const;
@@ -103,6 +107,7 @@ class Router {
   boost::unordered_flat_map<Origin, uint64_t, HashOfOrigin> origins_;
   LinkTimes link_times_;
   std::map<HostId, uint64_t> last_questions_;  // That each has asked of this host.
+  std::map<HostId, Time> questioned_at_;       // When this host last asked each for an age.
   size_t bytes_ = 0;
   Time swept_at_ = kLongAgo;
   Lifetime life_;
