@@ -79,6 +79,7 @@ std::vector<HostId> Call::sending_hosts() const {
 
 // An import can bring any state at all.
 void CallBook::recall() {
+  KEEL_ASSERT_VM(is_written());
   index_ = {};
   for (const auto& [name, value] : calls_in(journal_.state())) {
     Result<Call> call = protobuf::decode<Call>(Bytes(std::string(value)));
@@ -227,8 +228,8 @@ void CallBook::put(Call call, std::optional<std::string> request, std::optional<
   is_new ? void(entry.place = index_.calls.try_emplace(index_.calls.end(), id)) : count(entry, false);
   const auto replace = [&](extension::Kind kind, std::optional<std::string>& text, size_t& size) {
     if (!text || (text->empty() && size == 0)) return;
-    size = text->size();
-    set_text(kind, id, std::move(*text));
+    if (std::exchange(size, text->size()) == text->size()) return set_text(kind, id, std::move(*text));
+    journal_.record(device::Extension{kind, to_string(id), std::move(*text)});
   };
   replace(extension::kCallRequest, request, entry.request_bytes);
   replace(extension::kCallResponse, response, entry.response_bytes);
@@ -236,7 +237,6 @@ void CallBook::put(Call call, std::optional<std::string> request, std::optional<
   if (call.key_is_programs && call.effect == Effect::none && entry.response_bytes == 0 &&
       call.paged_bytes == 0)
     call.unattended = false;
-  set_text(extension::kCall, id, protobuf::encode(call));
   Call& kept = entry.place->second;
   if (std::tie(kept.key_is_programs, kept.key, kept.outlet) !=
       std::tie(call.key_is_programs, call.key, call.outlet)) {
@@ -245,6 +245,25 @@ void CallBook::put(Call call, std::optional<std::string> request, std::optional<
   }
   kept = std::move(call);
   count(entry, true);
+  write(entry);
+}
+
+void CallBook::write(Entry& entry) {
+  const auto& [id, call] = *entry.place;
+  if (!is_gathering_) return set_text(extension::kCall, id, protobuf::encode(call));
+  journal_.touch();  // Whatever waits for a commit from now on must wait for the next checkpoint's.
+  if (!std::exchange(entry.is_gathered, true)) gathered_.push_back(id);
+}
+
+void CallBook::write_gathered() {
+  is_gathering_ = false;
+  for (const CallId id : gathered_) {
+    const auto found = index_.entries.find(id);
+    if (found == index_.entries.end() || !std::exchange(found->second.is_gathered, false)) continue;
+    journal_.record(
+        device::Extension{extension::kCall, to_string(id), protobuf::encode(found->second.place->second)});
+  }
+  gathered_.clear();
 }
 
 void CallBook::erase(CallId id) {

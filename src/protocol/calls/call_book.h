@@ -140,6 +140,12 @@ class CallBook {
   // A text that is not given stays as it is, and an empty one is dropped.
   void put(Call call, std::optional<std::string> request, std::optional<std::string> response);
   void erase(CallId id);
+  // An epoch changes most of its calls several times. So between these two the journal only counts as changed,
+  // and it then gets each record once. No checkpoint may be cut between them.
+  void gather() { is_gathering_ = true; }
+  void write_gathered();
+  bool is_written() const { return !is_gathering_; }
+  bool is_written(CallId id) const { return !index_.entries.at(id).is_gathered; }
   // Where what the journal has no room for goes. Each is false if that is full too.
   struct Overflow {
     std::function<bool(const Call&)> keep_key;
@@ -158,6 +164,7 @@ class CallBook {
     std::map<CallId, Call>::iterator place;
     size_t request_bytes = 0;
     size_t response_bytes = 0;
+    bool is_gathered = false;  // The journal has an earlier record of it, or none.
   };
   struct HashOfId {
     size_t operator()(CallId id) const { return id.number + (id.generation.value << 40); }
@@ -186,11 +193,14 @@ class CallBook {
 
   std::string_view text(extension::Kind kind, CallId id) const;
   void set_text(extension::Kind kind, CallId id, std::string value);
+  void write(Entry& entry);
   void count(const Entry& entry, bool present);
   void index_key(const Call& call, bool present);
 
   Journal& journal_;
   Index index_;
+  bool is_gathering_ = false;
+  std::vector<CallId> gathered_;  // Some may have been erased since.
 };
 
 // A VM that may have made or taken calls of which its state knows nothing neither runs nor sends, until an

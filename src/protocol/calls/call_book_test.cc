@@ -46,5 +46,49 @@ TEST(CallBook, NoRefusalWithoutAResponseIsStoredAsUnread) {
   }
 }
 
+Call open_call(uint64_t number) { return {.id = {Generation{1}, number}, .outlet = "bank"}; }
+
+// OutputCommit holds an output for the next checkpoint only if the journal says that it has changed.
+TEST(CallBook, AGatheredChangeCountsAsAChangeOfTheJournalAtOnce) {
+  Journal journal = Journal::load({}).value();
+  CallBook book(journal);
+  Call call = open_call(1);
+  book.put(call);
+  journal.take_changes();
+
+  book.gather();
+  EXPECT_FALSE(journal.changed());
+  call.senders.push_back({Generation{1}, HostId{"h1"}});
+  book.put(call);
+  EXPECT_TRUE(journal.changed());
+  EXPECT_FALSE(book.is_written(call.id));
+  book.write_gathered();
+  EXPECT_TRUE(book.is_written(call.id));
+  EXPECT_EQ(CallBook(journal).find(call.id)->senders.size(), 1);
+}
+
+TEST(CallBook, GatheringLeavesTheSameStateInFewerBytes) {
+  const auto play = [](bool gathers) {
+    Journal journal = Journal::load({}).value();
+    CallBook book(journal);
+    for (const uint64_t number : {1, 2}) book.put(open_call(number), "request", std::nullopt);
+    journal.take_changes();
+    if (gathers) book.gather();
+    for (const uint32_t status : {500, 200, 201}) {
+      for (const uint64_t number : {1, 2, 3, 4}) {
+        Call call = open_call(number);
+        call.status = status;
+        book.put(std::move(call), "", std::to_string(status));
+      }
+    }
+    for (const uint64_t number : {2, 3, 4}) book.erase({Generation{1}, number});
+    book.put(open_call(4));
+    book.write_gathered();
+    return std::pair(journal.state().extensions, journal.take_changes().size());
+  };
+  EXPECT_EQ(play(true).first, play(false).first);
+  EXPECT_LT(play(true).second, play(false).second / 2);
+}
+
 }  // namespace
 }  // namespace keel

@@ -124,6 +124,7 @@ bool Calls::plausible(const Epoch& epoch, const std::deque<GuestInput>& untaken)
 }
 
 bool Calls::take(Epoch& epoch, Secrets& /*secrets*/) {
+  book_.gather();
   bool has_paid = false;
   for (GuestCall& call : epoch.calls) {
     if (call.ticket != kernel_notes::kTicket && hear(std::move(call))) has_paid = true;
@@ -347,7 +348,9 @@ void Calls::deliver(const Call& call, const Caller& caller, uint32_t status, con
 
 void Calls::taken(const GuestInput& input) {
   const auto* answer = std::get_if<CallAnswer>(&input);
-  if (answer != nullptr && answer->ticket != kernel_notes::kTicket) answer_taken(*answer);
+  if (answer == nullptr || answer->ticket == kernel_notes::kTicket) return;
+  book_.gather();
+  answer_taken(*answer);
 }
 
 void Calls::answer_taken(const CallAnswer& answer) {

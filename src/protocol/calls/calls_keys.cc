@@ -219,6 +219,7 @@ void Calls::deliver_stored(const Call& call, const Caller& caller) {
 }
 
 std::string Calls::record(CheckpointNumber /*number*/) {
+  book_.write_gathered();
   pages_->record();
   return {};
 }

@@ -110,6 +110,7 @@ void Calls::close(CallId id) {
 }
 
 std::function<void()> Calls::release() {
+  KEEL_ASSERT_VM(book_.is_written());  // What leaves after this checkpoint's commit must be in it.
   if (uncut_.empty() && renewed_uncut_.empty() && given_up_uncut_.empty() && ended_uncut_.empty() &&
       uncommitted_uncut_ == 0 && storing_uncut_ == 0)
     return nullptr;
@@ -301,6 +302,7 @@ std::string Calls::why_no_resend(const Call& call, const CallOutlet* outlet) con
 
 void Calls::send(const Call& call, CallOutlet& outlet) {
   const CallId id = call.id;
+  KEEL_ASSERT_VM(book_.is_written(id));
   Result<CallRequest> request = parse_call(book_.request(id));
   if (!request) return doubt(call, "its request is damaged");  // Only an import can bring that.
   if (!call.key_header.empty()) set_field(*request, call.key_header, call.key);
