@@ -1,5 +1,7 @@
 #include "gateway/courier.h"
 
+#include <fmt/compile.h>
+
 #include "protocol/devices/key_table.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
@@ -36,7 +38,8 @@ void Courier::deliver(Submission submission, std::string_view head, std::string_
   const auto errand = std::make_shared<Errand>(
       Errand{std::move(submission), head_size, std::move(has_left), std::move(done), ports_.now()});
   if (!keeps_key(errand->submission)) return begin(errand);
-  const auto [line, is_first] = repeats_.try_emplace(likeness_of(errand->submission));
+  errand->likeness = likeness_of(errand->submission);
+  const auto [line, is_first] = repeats_.try_emplace(errand->likeness);
   if (is_first) return begin(errand);
   thin_out(line->second);
   if (line->second.size() >= kMostRepeats)
@@ -45,34 +48,38 @@ void Courier::deliver(Submission submission, std::string_view head, std::string_
 }
 
 std::string Courier::likeness_of(const Submission& submission) {
-  return to_hex(submission.vm_id.value) + submission.idempotency->fingerprint + submission.idempotency->key;
+  return fmt::format(FMT_COMPILE("{} {}{}"), submission.vm_id.value, submission.idempotency->fingerprint,
+                     submission.idempotency->key);
 }
 
 void Courier::begin(const std::shared_ptr<Errand>& errand) {
   // Its caller may have repeated it elsewhere, or have done something else in its place.
   if (errand->has_left()) return end(*errand, fail(Errc::unavailable, "its caller has left"));
   Submission& submission = errand->submission;
-  errand->lane = &lane_with_room(submission.vm_id);
-  submission.client = errand->lane->client;
   submission.number = next_number_++;
-  submission.body.insert(errand->head_size, fmt::format("Keel-Client: {}\r\nKeel-Number: {}\r\n\r\n",
-                                                        submission.client, submission.number));
-  errand->lane->open.insert(submission.number);
+  errand->lane = &join_lane(submission.vm_id, submission.number);
+  submission.client = errand->lane->client;
+  submission.body.insert(errand->head_size,
+                         fmt::format(FMT_COMPILE("Keel-Client: {}\r\nKeel-Number: {}\r\n\r\n"),
+                                     submission.client, submission.number));
   send(errand);
 }
 
-Courier::Lane& Courier::lane_with_room(VmId vm) {
-  std::deque<Lane>& lanes = lanes_[vm];
-  const auto found =
-      std::ranges::find_if(lanes, [](const Lane& lane) { return lane.open.size() < kRequestsPerLane; });
-  if (found != lanes.end()) return *found;
-  return lanes.emplace_back(
-      Lane{fmt::format("{}{}-{}", senders::kGatewayClient, to_hex(life_.value), lanes.size())});
+Courier::Lane& Courier::join_lane(VmId vm, uint64_t number) {
+  auto& [all, with_room] = lanes_[vm];
+  if (with_room.empty()) {
+    const size_t place = *with_room.insert(all.size()).first;
+    all.push_back({fmt::format("{}{}-{}", senders::kGatewayClient, to_hex(life_.value), place), place});
+  }
+  Lane& lane = all[*with_room.begin()];
+  lane.open.push_back(number);
+  if (lane.open.size() == kRequestsPerLane) with_room.erase(lane.place);
+  return lane;
 }
 
 Awaits Courier::next_list(Lane& lane) const {
   lane.fetched_bytes = 0;
-  return {life_.value, ++lane.serial, {lane.open.begin(), lane.open.end()}};
+  return {life_.value, ++lane.serial, lane.open};
 }
 
 void Courier::send(const std::shared_ptr<Errand>& errand) {
@@ -107,8 +114,7 @@ void Courier::answered(const std::shared_ptr<Errand>& errand, Result<std::string
 
 void Courier::end(const Errand& errand, Result<std::string> reply) {
   if (keeps_key(errand.submission)) {
-    const auto line = repeats_.find(likeness_of(errand.submission));
-    Errands& repeats = line->second;
+    Errands& repeats = repeats_.at(errand.likeness);
     // If an operator has ended it before it ran, a repeat would run in its place.
     if (!reply && reply.error().code == Errc::abandoned) {
       for (const auto& repeat : std::exchange(repeats, {})) repeat->done({reply, true});
@@ -127,7 +133,7 @@ void Courier::end(const Errand& errand, Result<std::string> reply) {
     }
     thin_out(repeats);
     if (repeats.empty()) {
-      repeats_.erase(line);
+      repeats_.erase(errand.likeness);
     } else {
       const std::shared_ptr<Errand> next = repeats.front();
       repeats.pop_front();
@@ -148,7 +154,8 @@ void Courier::thin_out(Errands& repeats) const {
 void Courier::release(const Errand& errand, size_t reply_bytes) {
   Lane& lane = *errand.lane;
   const Submission& sent = errand.submission;
-  lane.open.erase(sent.number);
+  if (lane.open.size() == kRequestsPerLane) lanes_.at(sent.vm_id).with_room.insert(lane.place);
+  std::erase(lane.open, sent.number);
   lane.fetched_bytes += reply_bytes + limits::kAwaitedReplyCharge;
   if (lane.fetched_bytes <= kMostUnreleased) return;
   ports_.submit(

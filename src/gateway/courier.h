@@ -8,8 +8,10 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "base/lifetime.h"
 #include "protocol/wire/submission.h"
@@ -44,9 +46,14 @@ class Courier {
   // Each request carries the list of all that are open under its name, so the names share them out.
   struct Lane {
     std::string client;
+    size_t place = 0;  // Among its VM's.
     uint64_t serial = 0;
-    std::set<uint64_t> open;
-    size_t fetched_bytes = 0;  // Of replies that the VM has not yet been told it may drop.
+    std::vector<uint64_t> open;  // In rising order.
+    size_t fetched_bytes = 0;    // Of replies that the VM has not yet been told it may drop.
+  };
+  struct Lanes {
+    std::deque<Lane> all;
+    std::set<size_t> with_room;  // Their places. The first is taken, so that few names are in use.
   };
   struct Errand {
     Submission submission;
@@ -54,10 +61,11 @@ class Courier {
     HasLeft has_left;
     std::function<void(Delivery)> done;
     Time began;
+    std::string likeness;  // If it keeps a key.
     Lane* lane = nullptr;  // Once it has its identity.
     bool may_have_run = false;
   };
-  using Errands = std::deque<std::shared_ptr<Errand>>;
+  using Errands = std::list<std::shared_ptr<Errand>>;
 
   static bool keeps_key(const Submission& submission) {
     return submission.idempotency && !submission.idempotency->only_reads;
@@ -66,7 +74,7 @@ class Courier {
   void begin(const std::shared_ptr<Errand>& errand);
   void end(const Errand& errand, Result<std::string> reply);
   void thin_out(Errands& repeats) const;
-  Lane& lane_with_room(VmId vm);
+  Lane& join_lane(VmId vm, uint64_t number);
   Awaits next_list(Lane& lane) const;
   void send(const std::shared_ptr<Errand>& errand);
   void answered(const std::shared_ptr<Errand>& errand, Result<std::string> reply);
@@ -76,8 +84,9 @@ class Courier {
   const BootId life_;
   const std::string owner_;
   uint64_t next_number_;
-  std::map<VmId, std::deque<Lane>> lanes_;
-  std::map<std::string, Errands> repeats_;  // By the likeness of the one on its way, for which they wait.
+  std::map<VmId, Lanes> lanes_;
+  // By the likeness of the one on its way, for which they wait.
+  std::unordered_map<std::string, Errands> repeats_;
   Lifetime lifetime_;
 };
 

@@ -62,7 +62,7 @@ std::string without_balancers_cookies(const HttpRequest& request) {
 }  // namespace
 
 uint64_t short_hash(std::string_view key, std::string_view text) {
-  return boost::endian::load_big_u64(sha256_bytes(fmt::format("{}\n{}", key, text)).data()) | 1;
+  return boost::endian::load_big_u64(sha256_bytes({key, "\n", text}).data()) | 1;
 }
 
 Caller caller_of(const HttpRequest& request, const Terms& terms, const std::string& key) {
@@ -82,7 +82,7 @@ Caller caller_of(const HttpRequest& request, const Terms& terms, const std::stri
     if (name == "host" || name == "idempotency-key" || name == "content-length") continue;
     // Those that find no room count as one credential together.
     const bool has_room = lines.contains(name) || lines.size() + 1 < KeyBinding::kMostHeaders;
-    lines[has_room ? name : ""] += fmt::format("{}:{}\n", name, value);
+    lines[has_room ? name : ""].append(name).append(":").append(value).append("\n");
     has_secret |= credential_names::is_secret(name) && !value.empty() && is_credential(name) &&
                   !credential_names::is_set_by_proxy(name);
   }

@@ -77,12 +77,13 @@ void Gateway::handle(HttpRequest request, HttpRespond respond) {
   if (asks_if_ready(request) && !hostnames_.find(*hostname)) return check(request, std::move(respond));
   if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down", ran));
   ++open_;
-  const auto counted = [this, respond = std::move(respond)](HttpResponse response) {
+  auto counted = [this, respond = std::move(respond)](HttpResponse response) {
     respond(std::move(response));
     --open_;
   };
   const Time arrived = steady_now() - request.unread_for;
-  route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname), arrived, ran}),
+  route(std::make_shared<Call>(
+            Call{std::move(request), std::move(counted), std::move(*hostname), arrived, ran}),
         Copy::as_it_is);
 }
 
@@ -206,10 +207,10 @@ void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
   }
   HttpResponse response =
       response_for(std::move(delivery), call->request.method == "HEAD", call->earlier_tries);
-  const HttpRequest& request = call->request;
+  HttpRequest& request = call->request;
   const auto place = request.place.lock();
   BodyRoom::Response held{response.body.size(), request.stranger.get(), is_safe_to_repeat(request),
-                          request.cut_off};
+                          std::move(request.cut_off)};
   call->respond(std::move(response));
   if (place) bodies_->add_response(place, std::move(held));
 }

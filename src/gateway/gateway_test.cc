@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/body_room.h"
+#include "gateway/credentials.h"
 #include "gateway/hostnames.h"
 #include "gateway/idempotency.h"
 #include "gateway/messages.h"
@@ -108,6 +109,17 @@ TEST_F(CourierTest, EachRequestListsAllThatAreOpenUnderItsName) {
     ASSERT_EQ(sent_.back().awaits.value().numbers, open[sent_.back().client]);
     ASSERT_LE(open[sent_.back().client].size(), 256);
   }
+}
+
+TEST_F(CourierTest, TakesTheFirstNameThatHasRoom) {
+  for (int i = 0; i < 100; ++i) deliver();
+  ASSERT_NE(sent_[0].client, sent_[40].client);
+  for (const size_t answered : {40, 0}) answers_.at(answered)("reply");
+  for (int i = 0; i < 3; ++i) deliver();
+  EXPECT_EQ(sent_[100].client, sent_[0].client);
+  EXPECT_EQ(sent_[101].client, sent_[40].client);
+  EXPECT_EQ(sent_[102].client, sent_[99].client);
+  EXPECT_EQ(sent_[100].awaits.value().numbers.front(), sent_[1].number);
 }
 
 TEST_F(CourierTest, ReleasesALargeReplyAtOnce) {
@@ -248,6 +260,21 @@ Idempotency keyed(HttpFieldList fields) {
   const HttpRequest request{
       .method = "POST", .stranger = std::make_shared<Stranger>(), .target = "/", .fields = std::move(fields)};
   return idempotency_of(request, {}, {}).value().value();
+}
+
+// VMs keep these for days, so no release may work them out in another way. They are from Python's hashlib.
+TEST(KeyBinding, ItsHashesNeverChange) {
+  const HttpRequest request{
+      .method = "POST",
+      .body = "body",
+      .stranger = std::make_shared<Stranger>(Stranger{"192.0.2.1"}),
+      .target = "/pay?a=1",
+      .fields = {{"Cookie", "c=1"}, {"Authorization", "Bearer t"}, {"Idempotency-Key", "k"}}};
+  const Idempotency made = idempotency_of(request, {}, {}).value().value();
+  EXPECT_EQ(made.fingerprint, "dd03f9d5f79439ca05512d3b134355a205e293ddb9afc4033f7088ee52f40be8");
+  EXPECT_EQ(made.address, 3517609213U);
+  EXPECT_THAT(made.binding, HasSubstr("82f6bae84a8c1e602fa956e02f7af4e7"));
+  EXPECT_EQ(caller_of(request, {}, "k").headers.at(0).value, 12136228842806712357U);
 }
 
 TEST(KeyBinding, OverlooksOnlyTheCookiesOfBalancers) {

@@ -1,6 +1,7 @@
 #include "gateway/idempotency.h"
 
 #include <boost/algorithm/string.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "client/sha256.h"
 #include "gateway/credentials.h"
@@ -10,10 +11,12 @@ namespace keel::gateway {
 namespace {
 
 constexpr size_t kLongestKey = 255;
+constexpr size_t kUsualParts = 256;  // Bytes, of what a fingerprint covers.
 
 // The draft has it in quotes, and most clients send it bare. Both are the same key.
 Result<std::string> parse_key(std::string_view text) {
   std::string key;
+  key.reserve(text.size());
   const bool quoted = text.size() >= 2 && text.starts_with('"') && text.ends_with('"');
   if (quoted) text = text.substr(1, text.size() - 2);
   for (size_t i = 0; i < text.size(); ++i)
@@ -28,14 +31,15 @@ Result<std::string> parse_key(std::string_view text) {
 std::string fingerprint_of(const HttpRequest& request, std::string_view body_digest, const Terms& terms,
                            std::string_view certificate) {
   std::string parts;
+  parts.reserve(kUsualParts);
   const auto add = [&](std::string_view part) {
-    fmt::format_to(std::back_inserter(parts), "{}:{}", part.size(), part);
+    parts.append(std::to_string(part.size())).append(":").append(part);
   };
   add(request.method);
   add(request.target);
   add(body_digest);
   add(certificate);
-  std::set<std::string_view> credentials{"authorization", "cookie"};
+  boost::container::small_flat_set<std::string_view, 4> credentials{"authorization", "cookie"};
   credentials.insert(terms.credential_headers.begin(), terms.credential_headers.end());
   for (const std::string_view name : credentials) {
     for (const std::string_view value : values_of(request, name)) {
@@ -53,7 +57,7 @@ bool only_reads(const HttpRequest& request) {
 }
 
 uint64_t hash_of_upload(const HttpRequest& request, std::string_view key) {
-  const std::vector<std::string_view> types = values_of(request, "Content-Type");
+  const FieldValues types = values_of(request, "Content-Type");
   const auto parts = types.size() == 1 ? without_boundaries(types[0], request.body) : std::nullopt;
   return parts ? short_hash(key, fmt::format("{} {} {}", request.method, request.target, *parts)) : 0;
 }
@@ -70,7 +74,7 @@ bool is_safe_to_repeat(const HttpRequest& request) {
 
 Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
                                                   const std::optional<ClientCertificate>& certificate) {
-  const std::vector<std::string_view> keys = values_of(request, "Idempotency-Key");
+  const FieldValues keys = values_of(request, "Idempotency-Key");
   if (keys.empty()) return std::nullopt;
   const Result<std::string> key = keys.size() == 1
                                       ? parse_key(keys[0])

@@ -14,6 +14,7 @@ namespace {
 using boost::beast::iequals;
 
 constexpr std::string_view kLineEnd = "\r\n";
+constexpr size_t kUsualHead = 512;
 
 bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
   return std::ranges::any_of(names, [name](std::string_view each) { return iequals(name, each); });
@@ -66,8 +67,8 @@ HttpResponse relay(ServiceReply reply, Ran earlier_tries) {
 
 }  // namespace
 
-std::vector<std::string_view> values_of(const HttpRequest& request, std::string_view wanted) {
-  std::vector<std::string_view> values;
+FieldValues values_of(const HttpRequest& request, std::string_view wanted) {
+  FieldValues values;
   for (const auto& [name, value] : request.fields) {
     if (iequals(name, wanted)) values.emplace_back(value);
   }
@@ -75,7 +76,7 @@ std::vector<std::string_view> values_of(const HttpRequest& request, std::string_
 }
 
 Result<std::string> take_hostname(HttpRequest& request) {
-  const std::vector<std::string_view> hosts = values_of(request, "Host");
+  const FieldValues hosts = values_of(request, "Host");
   if (hosts.size() > 1) return fail(Errc::invalid, "a request has one Host");
   std::string host(hosts.empty() ? "" : hosts[0]);
   std::string& target = request.target;
@@ -93,8 +94,10 @@ Result<std::string> take_hostname(HttpRequest& request) {
 
 std::string head_for_program(const HttpRequest& request,
                              const std::optional<ClientCertificate>& certificate) {
-  std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
-  const std::vector<std::string_view> options = values_of(request, "Connection");
+  std::string head;
+  head.reserve(kUsualHead);
+  head.append(request.method).append(" ").append(request.target).append(" HTTP/1.1\r\n");
+  const FieldValues options = values_of(request, "Connection");
   bool has_body = false;
   for (const auto& [name, value] : request.fields) {
     has_body |= is_one_of(name, {"Content-Length", "Transfer-Encoding"});

@@ -1,6 +1,8 @@
 // What the program reads of a client's request, and what the client reads of the program's response.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "gateway/client_authority.h"
 #include "gateway/courier.h"
 #include "gateway/exposure.h"
@@ -8,7 +10,8 @@
 
 namespace keel::gateway {
 
-std::vector<std::string_view> values_of(const HttpRequest& request, std::string_view wanted);
+using FieldValues = boost::container::small_vector<std::string_view, 2>;
+FieldValues values_of(const HttpRequest& request, std::string_view wanted);
 
 // Gives the request's hostname, or an empty one if it has none that could be exposed. A target that is a
 // whole URL becomes a path and a Host.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <boost/beast/core/string.hpp>
 
 namespace keel::gateway {
 namespace {
@@ -18,7 +19,8 @@ std::string_view boundary_in(std::string_view content_type) {
     text.remove_prefix(std::min(text.find_first_not_of(around), text.size()));
     return text.substr(0, text.find_last_not_of(around) + 1);
   };
-  if (!boost::istarts_with(trimmed(content_type, " \t"), "multipart/", std::locale::classic())) return {};
+  constexpr std::string_view kType = "multipart/";
+  if (!boost::beast::iequals(trimmed(content_type, " \t").substr(0, kType.size()), kType)) return {};
   for (size_t at = content_type.find(';'); at != std::string_view::npos;) {
     const size_t next = content_type.find(';', at + 1);
     const std::string_view parameter = trimmed(content_type.substr(at + 1, next - at - 1), " \t\r\n");

@@ -11,6 +11,7 @@ constexpr size_t kHandledPerTurn = 1 * MiB;  // Of bodies, before other connecti
 constexpr Duration kBeat = 100ms;
 constexpr size_t kMaxHead = 16 * KiB;
 constexpr size_t kAroundField = 4;  // What HTTP/1.1 would add to it.
+constexpr size_t kUsualFields = 8;
 constexpr std::string_view kLineEnd = "\r\n";
 
 // `lines` is a status line and fields, as in HttpResponse::head.
@@ -27,6 +28,15 @@ void add_fields_of(std::string& text, Http2Head& head) {
     const size_t colon = line.find(':');
     head.emplace_back(line.substr(0, colon), without_blanks(line.substr(colon + 1)));
   }
+}
+
+HttpFieldList as_in_http1(HttpFieldList fields, std::string authority) {
+  if (!authority.empty()) {
+    std::erase_if(fields, [](const auto& field) { return field.first == "host"; });
+    fields.emplace(fields.begin(), "host", std::move(authority));
+  }
+  for (auto& [name, value] : fields) name = capitalized(std::move(name));
+  return fields;
 }
 
 std::string name_of(const HttpCaller& caller) {
@@ -120,6 +130,7 @@ void Http2Session::on_field(Http2Id id, std::string_view name, std::string_view 
                           ? std::ranges::find(stream.fields, name, &HttpFieldList::value_type::first)
                           : stream.fields.end();
   if (cookie != stream.fields.end()) return void(cookie->second.append("; ").append(value));
+  stream.fields.reserve(kUsualFields);
   stream.fields.emplace_back(name, value);
 }
 
@@ -143,20 +154,21 @@ void Http2Session::on_head(Http2Id id, bool is_last) {
 HttpIntake::Verdict Http2Session::take_head(Http2Id id, Stream& stream, bool has_body, bool has_room) {
   if (stream.head_bytes > kMaxHead)
     return HttpRefusal{431, "too_large", fmt::format("HTTP headers may hold {} bytes at most", kMaxHead)};
+  const auto field = [&](std::string_view name) {
+    const auto found = std::ranges::find(stream.fields, name, &HttpFieldList::value_type::first);
+    return found != stream.fields.end() ? &found->second : nullptr;
+  };
+  uint64_t length = 0;
+  const std::string* const declared = field("content-length");
+  if (declared != nullptr) std::from_chars(declared->data(), declared->data() + declared->size(), length);
+  stream.declares_length = declared != nullptr || !has_body;
+  const bool awaits_invitation = has_body && field("expect") != nullptr;
   HttpRequest head{.method = stream.method};
   if (caller_.stranger) {
-    if (!stream.authority.empty()) head.fields.emplace_back("Host", stream.authority);
-    for (const auto& [name, value] : stream.fields) {
-      if (name != "host" || stream.authority.empty()) head.fields.emplace_back(capitalized(name), value);
-    }
+    head.fields = as_in_http1(std::move(stream.fields), std::move(stream.authority));
+  } else {
+    head.headers = joined(std::move(stream.fields));
   }
-  head.headers = joined(std::move(stream.fields));
-  uint64_t length = 0;
-  const auto declared = head.headers.find("content-length");
-  if (declared != head.headers.end())
-    std::from_chars(declared->second.data(), declared->second.data() + declared->second.size(), length);
-  stream.declares_length = declared != head.headers.end() || !has_body;
-  const bool awaits_invitation = has_body && head.headers.contains("expect");
   if (auto refusal = stream.intake.take_head(caller_, std::move(head), stream.target, length)) return refusal;
   if (!has_room)
     return HttpRefusal{429, "busy", "this host has too many open requests of this caller; try again"};
@@ -235,9 +247,9 @@ void Http2Session::raise_credit() {
 // A callback for any thread. Its first call reaches `take`, and no call at all resets the stream.
 template <class T, class Take>
 std::function<void(T)> Http2Session::reply_to(Http2Id id, Take take) {
-  const std::shared_ptr<UnlessAnswered> watch(
+  std::shared_ptr<UnlessAnswered> watch(
       new UnlessAnswered{executor_, lifetime_.guard([this, id] { give_up(id); })});
-  return [watch, take = lifetime_.guard(std::move(take))](T answer) {
+  return [watch = std::move(watch), take = lifetime_.guard(std::move(take))](T answer) {
     if (watch->answered.exchange(true)) return;
     boost::asio::dispatch(watch->executor,
                           [take = take, answer = std::move(answer)]() mutable { take(std::move(answer)); });

@@ -29,7 +29,7 @@ struct HttpRequest {
   HttpFields headers;             // Names are in lower case.
   std::string body;
   Identity caller;
-  // A server with Tls::for_anyone gives these three in place of `caller`, `path` and `query`.
+  // A server with Tls::for_anyone gives these three in place of `caller`, `path`, `query` and `headers`.
   std::shared_ptr<const Stranger> stranger;
   std::string target;
   HttpFieldList fields;
