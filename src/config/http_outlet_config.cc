@@ -64,7 +64,7 @@ OauthConfig read_oauth(const TomlTable& in, const HttpOutletConfig& outlet) {
   return oauth;
 }
 
-bool may_be_set(const std::string& header) { return is_field_name(header) && !is_hop_field({header}); }
+bool may_be_set(const std::string& header) { return is_field_name(header) && !is_hop_field(header); }
 
 std::vector<uint32_t> read_no_effect_statuses(const TomlTable& in) {
   auto statuses = in.get<std::vector<uint32_t>>("no_effect_statuses", {});

@@ -1,6 +1,5 @@
 #include "gateway/exposure.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
 
 #include "gateway/client_authority.h"
@@ -19,10 +18,6 @@ constexpr size_t kLongestLabel = 63;
 constexpr size_t kMostCredentialHeaders = 16;
 constexpr std::array kOldDefault{401, 403, 404, 429};
 constexpr const char* kChosenMark = "no_effect_is_chosen";
-
-std::string lower_case(std::string_view text) {
-  return boost::to_lower_copy(std::string(text), std::locale::classic());
-}
 
 bool is_within(const Json& value, uint64_t least, uint64_t most) {
   return value.is_number_unsigned() && value >= least && value <= most;

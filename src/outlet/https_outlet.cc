@@ -126,11 +126,12 @@ HttpsOutlet::HttpsOutlet(Executor home, Executor away, std::string source)
 HttpsOutlet::~HttpsOutlet() = default;
 
 void HttpsOutlet::send(CallRequest request, Permit permit, std::function<void(Attempt)> done) {
-  const auto at_home = [this, done = std::move(done)](Attempt attempt) {
-    run_soon(home_, [done, attempt = std::move(attempt)] { done(attempt); });
+  auto at_home = [this, done = std::move(done)](Attempt attempt) mutable {
+    run_soon(home_,
+             [done = std::move(done), attempt = std::move(attempt)]() mutable { done(std::move(attempt)); });
   };
   run_soon(away_, [this, service = service_, request = std::move(request), permit = std::move(permit),
-                   at_home]() mutable {
+                   at_home = std::move(at_home)]() mutable {
     if (lines_.empty() || lines_.back()->service() != service.get()) {
       auto line = std::make_unique<Line>(away_, service, source_, latest_tokens_);
       if (!lines_.empty()) line->follow(*lines_.back());
@@ -138,7 +139,7 @@ void HttpsOutlet::send(CallRequest request, Permit permit, std::function<void(At
     }
     std::erase_if(lines_,
                   [&](const auto& line) { return line->service() != service.get() && line->is_unused(); });
-    lines_.back()->send(std::move(request), std::move(permit), at_home);
+    lines_.back()->send(std::move(request), std::move(permit), std::move(at_home));
   });
 }
 

@@ -1,7 +1,6 @@
 #include "outlet/response_mender.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 
 #include "net/http2_link.h"
@@ -14,11 +13,12 @@ namespace {
 constexpr std::string_view kLineEnd = "\r\n";
 
 void append_printable(std::string& out, std::string_view text) {
+  if (is_field_value(text)) return void(out += text);
   for (const char c : text) out += is_field_value({&c, 1}) ? c : ' ';
 }
 
 bool is_chunked(std::string_view codings) {
-  return boost::iequals(without_blanks(codings.substr(codings.rfind(',') + 1)), "chunked");
+  return is_same_name(without_blanks(codings.substr(codings.rfind(',') + 1)), "chunked");
 }
 
 }  // namespace
@@ -91,8 +91,8 @@ void ResponseMender::mend_field(std::string_view line, std::string& out) {
   }
   const std::string_view name = without_blanks(line.substr(0, colon));
   const std::string_view value = without_blanks(line.substr(colon + 1));
-  const bool is_length = boost::iequals(name, "Content-Length");
-  if (is_length || boost::iequals(name, "Transfer-Encoding")) {
+  const bool is_length = is_same_name(name, "Content-Length");
+  if (is_length || is_same_name(name, "Transfer-Encoding")) {
     if (std::exchange(is_length ? length_ : coding_, value) == value && !value.empty()) return;
     out.append(name).append(": ").append(value);
   } else {

@@ -1,5 +1,7 @@
 #include "outlet/response_reader.h"
 
+#include <fmt/compile.h>
+
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/rfc7230.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -19,6 +21,7 @@ namespace http = boost::beast::http;
 using Response = http::response<http::string_body>;
 
 constexpr std::chrono::seconds kLongestRetryAfter = 24h * 365;
+constexpr size_t kUsualHead = 128;
 
 std::optional<time_t> read_date(const std::string& text) {
   tm parts{};
@@ -75,15 +78,19 @@ uint32_t status_at(std::string_view start) {
 
 // A response without a body keeps the length that a GET would have got.
 std::string text_of(const Response& response, bool bodiless) {
-  std::string text =
-      fmt::format("HTTP/1.1 {} {}\r\n", response.result_int(), std::string_view(response.reason()));
+  std::string text;
+  text.reserve(kUsualHead + response.body().size());
+  fmt::format_to(std::back_inserter(text), FMT_COMPILE("HTTP/1.1 {} {}\r\n"), response.result_int(),
+                 std::string_view(response.reason()));
   for (const auto& each : response) {
-    const CallField field{each.name_string(), each.value()};
-    if (field.is("Keel-Error") || (is_hop_field(field) && !(bodiless && field.is("Content-Length"))))
+    const std::string_view name = each.name_string();
+    if (is_same_name(name, "Keel-Error") ||
+        (is_hop_field(name) && !(bodiless && is_same_name(name, "Content-Length"))))
       continue;
-    text.append(field.name).append(": ").append(field.value).append("\r\n");
+    text.append(name).append(": ").append(each.value()).append("\r\n");
   }
-  if (!bodiless) text += fmt::format("Content-Length: {}\r\n", response.body().size());
+  if (!bodiless)
+    text.append("Content-Length: ").append(std::to_string(response.body().size())).append("\r\n");
   return std::move(text.append("\r\n").append(response.body()));
 }
 

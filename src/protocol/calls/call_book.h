@@ -1,6 +1,8 @@
 // A VM's calls as its state has them, and the ways to find one.
 #pragma once
 
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
@@ -140,8 +142,8 @@ class CallBook {
   // A text that is not given stays as it is, and an empty one is dropped.
   void put(Call call, std::optional<std::string> request, std::optional<std::string> response);
   void erase(CallId id);
-  // An epoch changes most of its calls several times. So between these two the journal only counts as changed,
-  // and it then gets each record once. No checkpoint may be cut between them.
+  // An epoch changes most of its calls several times. So between these two the journal only counts as
+  // changed, and it then gets each record once. No checkpoint may be cut between them.
   void gather() { is_gathering_ = true; }
   void write_gathered();
   bool is_written() const { return !is_gathering_; }
@@ -169,17 +171,20 @@ class CallBook {
   struct HashOfId {
     size_t operator()(CallId id) const { return id.number + (id.generation.value << 40); }
   };
+  // They join at one end and nearly all leave at the other, which touches no memory between the two.
+  using Settled = std::pair<uint64_t, CallId>;
+  using AsSettled = boost::container::flat_set<Settled, std::less<>, boost::container::deque<Settled>>;
   struct Index {
     std::map<CallId, Call> calls;
     boost::unordered_flat_map<CallId, Entry, HashOfId> entries;
     boost::unordered_flat_map<uint64_t, CallId> by_ticket, by_last_ticket, by_debt, by_read_as;
     boost::unordered_flat_map<std::pair<std::string, std::string>, CallId> by_key;
-    std::multiset<uint64_t> refusals;                                                      // Their debts.
-    std::set<std::pair<uint64_t, CallId>> unheard;                                         // By digest.
-    std::set<std::pair<uint64_t, CallId>> resolved, remembered, remembered_with_response;  // As they settled.
+    std::multiset<uint64_t> refusals;               // Their debts.
+    std::set<std::pair<uint64_t, CallId>> unheard;  // By digest.
+    AsSettled resolved, remembered, remembered_with_response;
     // Likewise, of those with a `read_as`. A faded one holds no key. It has only the text of any that has
     // moved to the pages, so that it can take that back.
-    std::set<std::pair<uint64_t, CallId>> listable, faded;
+    AsSettled listable, faded;
     std::set<CallId> owed, owed_with_response, attended;
     std::map<std::string, Usage> unanswered;  // By outlet.
     std::map<std::string, size_t> doubts_by_outlet;

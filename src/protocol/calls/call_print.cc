@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <numeric>
@@ -10,6 +9,7 @@
 #include <span>
 
 #include "base/hash.h"
+#include "protocol/calls/call_text.h"
 #include "protocol/wire/credential_names.h"
 
 namespace keel {
@@ -49,7 +49,7 @@ std::string lasting_value(const CallField& field, Style style) {
   boost::split(parts, field.value, boost::is_any_of(is_cookie ? "; " : ", "));
   std::string lasting;
   for (const std::string& part : parts) {
-    const std::string name = boost::to_lower_copy(part.substr(0, part.find('=')));
+    const std::string name = lower_case(part.substr(0, part.find('=')));
     const bool varies = is_cookie ? is_a_balancers(name) : std::ranges::count(kVaryingParameters, name) > 0;
     // After the key's id, a credential of AWS's form has the date.
     if (!varies && !part.empty())
@@ -59,16 +59,14 @@ std::string lasting_value(const CallField& field, Style style) {
 }
 
 bool always_varies(const CallField& field, Style style) {
-  const std::string words = '-' + boost::to_lower_copy(field.name) + '-';
+  const std::string words = '-' + lower_case(field.name) + '-';
   const auto is_it = [&](std::string_view name) { return field.is(name); };
   const auto is_in_it = [&](std::string_view word) { return words.find(word) != std::string::npos; };
   return std::ranges::any_of(kVaryingNames, is_it) || std::ranges::any_of(kVaryingWords, is_in_it) ||
          (field.is("Cookie") && lasting_value(field, style).empty());
 }
 
-uint32_t hash_of_name(const std::string& name) {
-  return static_cast<uint32_t>(hash64(boost::to_lower_copy(name)));
-}
+uint32_t hash_of_name(const std::string& name) { return static_cast<uint32_t>(hash64(lower_case(name))); }
 
 // The high half is its name's, so that later terms can be applied to it. Sums are of the low half.
 uint64_t hash_of(const CallField& field, Style style) {

@@ -17,6 +17,7 @@ namespace {
 constexpr const char* kUsualKeyHeader = "Idempotency-Key";
 // A proxy and the server behind it may each decode a path.
 constexpr int kMostDecodings = 3;
+constexpr size_t kUsualFields = 8;
 
 char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
 
@@ -75,7 +76,17 @@ std::string percent_decoded(std::string_view text) {
   return out;
 }
 
-bool CallField::is(std::string_view other) const { return std::ranges::equal(name, other, {}, lower, lower); }
+std::string lower_case(std::string_view text) {
+  std::string lowered(text);
+  std::ranges::transform(lowered, lowered.begin(), lower);
+  return lowered;
+}
+
+bool is_same_name(std::string_view one, std::string_view other) {
+  return std::ranges::equal(one, other, {}, lower, lower);
+}
+
+bool CallField::is(std::string_view other) const { return is_same_name(name, other); }
 
 bool is_field_name(std::string_view name) {
   return !name.empty() && std::ranges::all_of(name, [](char c) {
@@ -87,18 +98,17 @@ bool is_field_value(std::string_view value) {
   return std::ranges::none_of(value, [](unsigned char c) { return (c < ' ' && c != '\t') || c == 0x7f; });
 }
 
-bool is_hop_field(const CallField& field) {
+bool is_hop_field(std::string_view name) {
   static constexpr std::array<std::string_view, 11> kNames{
       "Connection", "Content-Length",      "Expect",           "Host",
       "Keep-Alive", "Proxy-Authorization", "Proxy-Connection", "TE",
       "Trailer",    "Transfer-Encoding",   "Upgrade"};
-  return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
+  return std::ranges::any_of(kNames, [&](std::string_view each) { return is_same_name(name, each); });
 }
 
 // Many frameworks read an underscore as a dash, and PHP reads a dot as one too.
 bool is_keels_field(std::string_view name) {
-  return name.size() > 4 && CallField{std::string(name.substr(0, 4))}.is("Keel") &&
-         !is_letter_or_digit(name[4]);
+  return name.size() > 4 && is_same_name(name.substr(0, 4), "Keel") && !is_letter_or_digit(name[4]);
 }
 
 Result<CallRequest> parse_call(std::string_view text) {
@@ -112,12 +122,13 @@ Result<CallRequest> parse_call(std::string_view text) {
   if (!is_target(request.target))
     return fail(Errc::invalid, "a path and its query are printable ASCII, with no space and no #");
   if (climbs(request.target)) return fail(Errc::invalid, "a path must not have .. as a segment");
+  request.fields.reserve(kUsualFields);
   while (!(line = take_until(text, '\n')).empty()) {
     CallField field{std::string(take_until(line, ':'))};
     field.value = line;
     if (!is_field_name(field.name) || !is_field_value(field.value))
       return fail(Errc::invalid, "a header has a character that HTTP does not allow");
-    if (!is_hop_field(field)) request.fields.push_back(std::move(field));
+    if (!is_hop_field(field.name)) request.fields.push_back(std::move(field));
   }
   request.body = text;
   return request;

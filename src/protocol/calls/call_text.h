@@ -10,11 +10,14 @@ namespace keel {
 
 std::string_view take_until(std::string_view& text, char separator);  // It removes the separator too.
 std::string percent_decoded(std::string_view text);
+// These two know only ASCII. Boost's look up a locale for each letter.
+std::string lower_case(std::string_view text);
+bool is_same_name(std::string_view one, std::string_view other);  // In either case.
 
 bool is_field_name(std::string_view name);
 bool is_field_value(std::string_view value);
 // Whether it is about one connection or the framing, and so is for whoever writes a message to choose.
-bool is_hop_field(const CallField& field);
+bool is_hop_field(std::string_view name);
 // Whether a program could take it for one that only Keel sets.
 bool is_keels_field(std::string_view name);
 

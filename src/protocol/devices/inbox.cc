@@ -79,15 +79,24 @@ Clients& Inbox::clients() const { return tables_->clients(); }
 
 bool Inbox::attempt(const std::function<void()>& reads) const { return tables_->pages().attempt(reads); }
 
+RequestKey Inbox::look_up_sender(const Submission& submission) const {
+  if (submission.awaits) waiting_clients_.late_numbers(entry_of(submission), *submission.awaits);
+  RequestKey key = key_of(submission);
+  if (clients().find(key.client) == nullptr) clients().standing_of(key.client, submission.owner);
+  reply_to(key);
+  return key;
+}
+
+bool Inbox::can_hear(const Submission& submission) const {
+  return tables_->paged_clients() == nullptr || tables_->pages().attempt([&] { look_up_sender(submission); });
+}
+
 // It makes every lookup that `submit`, `hear`, `numbering` or `fate` will.
 Inbox::Wait Inbox::wait_of(const Submission& submission) const {
   if (tables_->paged_clients() == nullptr && !submission.idempotency) return Wait::nothing;
   bool awaits_key = false;
   const bool has_pages = tables_->pages().attempt([&] {
-    if (submission.awaits) waiting_clients_.late_numbers(entry_of(submission), *submission.awaits);
-    const RequestKey key = key_of(submission);
-    if (clients().find(key.client) == nullptr) clients().standing_of(key.client, submission.owner);
-    reply_to(key);
+    const RequestKey key = look_up_sender(submission);
     if (!submission.idempotency || knows(key)) return;
     KeyTable& keys = tables_->keys();
     if (const Idempotency* open = keys.find_open(submission.idempotency->key)) {

@@ -34,8 +34,8 @@ struct Demand {
 // Any call may record events in the journal, which the caller must soon put in a checkpoint.
 //
 // What it remembers may be in pages that have yet to be read (page_cache.h). So a call with a submission must
-// follow a `wait_of` that gave nothing, a change of a client its `prepare_change`, and any other question
-// about clients belongs in a PageCache::attempt.
+// follow a `wait_of` that gave nothing (or `can_hear`), a change of a client its `prepare_change`, and any
+// other question about clients belongs in a PageCache::attempt.
 class Inbox {
  public:
   // Runs an action once the journal as it now stands is committed.
@@ -57,6 +57,7 @@ class Inbox {
   HostnameTable& hostnames() { return hostnames_; }
   bool attempt(const std::function<void()>& reads) const;
   Wait wait_of(const Submission& submission) const;
+  bool can_hear(const Submission& submission) const;     // False while `hear` lacks pages.
   void prepare_change(const std::string& client) const;  // In an attempt.
   // In an attempt. Until one succeeds, requests that an earlier holder admitted have no owner.
   void recall_owners();
@@ -104,7 +105,7 @@ class Inbox {
 
   bool knows(const Submission& submission) const;
   // Takes its list of awaited numbers, if it has one and its sender has sent a request. It comes before
-  // `submit`, and `wait_of` must be asked again between the two.
+  // `wait_of` and `submit`.
   void hear(const Submission& submission);
   const WaitingClients& waiting_clients() const { return waiting_clients_; }
   WaitingClients& waiting_clients() { return waiting_clients_; }
@@ -163,6 +164,7 @@ class Inbox {
   void file(const RequestKey& key, uint64_t digest, const std::optional<std::string>& reply);
   void keep_reply(uint64_t ticket, const RequestKey& key, uint64_t digest,
                   const std::optional<std::string>& reply);
+  RequestKey look_up_sender(const Submission& submission) const;  // In an attempt.
   bool has_use_for(const Idempotency& idempotency) const;
   bool is_past(const RequestKey& key) const;
   std::vector<std::string> names_in_use() const;

@@ -37,7 +37,7 @@ class TestInbox {
 
   void hear(const Submission& submission) {
     if (!submission.awaits) return;
-    wait_of(submission);
+    while (!inbox->can_hear(submission)) supply();
     inbox->hear(submission);
   }
 

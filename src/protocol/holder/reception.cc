@@ -93,7 +93,7 @@ void Reception::learn_terms(Submission question, Callback<std::string> done) {
 
 Inbox::Wait Reception::try_submit(Submission& submission, Callback<std::string>& done) {
   if (submission.awaits) {
-    if (inbox_.wait_of(submission) == Inbox::Wait::pages) return Inbox::Wait::pages;
+    if (!inbox_.can_hear(submission)) return Inbox::Wait::pages;
     const bool is_urgent = inbox_.waiting_clients().may_hold_guest();
     inbox_.hear(submission);
     if (is_urgent) output_.cut_if_changed();

@@ -34,6 +34,15 @@ bool keeps_key(const Submission& submission) {
   return submission.idempotency && !submission.idempotency->only_reads;
 }
 
+// If two agree by chance, a repeat is only sent where it could have waited.
+uint64_t hash_of_number(const Submission& submission) {
+  return hash64(submission.client, hash64(submission.vm, submission.number));
+}
+
+uint64_t hash_of_key(const Submission& submission) {
+  return hash64(submission.idempotency->key, hash64(submission.vm));
+}
+
 Result<> check(const Submission& submission) {
   if (!limits::valid_name(submission.vm)) return fail(Errc::invalid, "a VM's name is {}", limits::kNameRule);
   if (!limits::valid_name(submission.client) && !senders::is_keels(submission.owner))
@@ -289,8 +298,8 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
     return finish(id, pass_on(named));
   if (waits_for_same_call(id, call, record) || waits_for_same_key(id, call, record) || !begin_try(id, call))
     return;
-  call.waiting->sent_on[{call.submission.client, call.submission.number}] = id;
-  if (keeps_key(call.submission)) call.waiting->sent_with_key[call.submission.idempotency->key] = id;
+  sent_on_[hash_of_number(call.submission)] = id;
+  if (keeps_key(call.submission)) sent_with_key_[hash_of_key(call.submission)] = id;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
@@ -307,9 +316,8 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
 
 // Clients repeat a request whose reply is late. If a narrow link is the cause, a reply to each would jam it.
 bool Router::waits_for_same_call(uint64_t id, const Call& call, const VmRecord& record) {
-  const auto& sent_on = call.waiting->sent_on;
-  const auto found = sent_on.find({call.submission.client, call.submission.number});
-  if (found == sent_on.end() || found->second == id || call.submission.is_question) return false;
+  const auto found = sent_on_.find(hash_of_number(call.submission));
+  if (found == sent_on_.end() || found->second == id || call.submission.is_question) return false;
   Call& first = calls_.at(found->second);
   if (first.tried_on != record.id || first.sent_to != record.generation ||
       encode(first.submission) != encode(call.submission))
@@ -324,11 +332,11 @@ bool Router::waits_for_same_call(uint64_t id, const Call& call, const VmRecord& 
 // that reply is at hand.
 bool Router::waits_for_same_key(uint64_t id, const Call& call, const VmRecord& record) {
   if (!keeps_key(call.submission) || call.tries > 0 || !call.submission.reply_at_hand.empty()) return false;
-  const auto& sent = call.waiting->sent_with_key;
-  const auto found = sent.find(call.submission.idempotency->key);
-  if (found == sent.end()) return false;
+  const auto found = sent_with_key_.find(hash_of_key(call.submission));
+  if (found == sent_with_key_.end()) return false;
   Call& first = calls_.at(found->second);
   if (first.tried_on != record.id || first.sent_to != record.generation ||
+      first.submission.idempotency->key != call.submission.idempotency->key ||
       !KeyTable::is_repeat(*first.submission.idempotency, *call.submission.idempotency))
     return false;
   // That one may have been lost.
@@ -459,14 +467,14 @@ std::unordered_map<uint64_t, Router::Call>::node_type Router::remove(uint64_t id
   const Call& call = node.mapped();
   Waiting& waiting = *call.waiting;
   waiting.calls.erase(id);
-  const auto forget = [id](auto& sent, const auto& key) {
+  const auto forget = [id](auto& sent, uint64_t key) {
     if (const auto found = sent.find(key); found != sent.end() && found->second == id) sent.erase(found);
   };
   if (call.origin) {
     origins_.erase(*call.origin);
   } else {
-    forget(waiting.sent_on, std::pair(call.submission.client, call.submission.number));
-    if (call.submission.idempotency) forget(waiting.sent_with_key, call.submission.idempotency->key);
+    forget(sent_on_, hash_of_number(call.submission));
+    if (call.submission.idempotency) forget(sent_with_key_, hash_of_key(call.submission));
   }
   if (const auto own = waiting.by_owner.find(call.submission.owner); --own->second == 0)
     waiting.by_owner.erase(own);

@@ -66,9 +66,6 @@ class Router {
   struct Waiting {
     std::set<uint64_t> calls;
     std::map<std::string, size_t> by_owner;
-    // The latest call for each client and number, and for each idempotency key.
-    boost::unordered_flat_map<std::pair<std::string, uint64_t>, uint64_t> sent_on;
-    boost::unordered_flat_map<std::string, uint64_t> sent_with_key;
     uint64_t last_replied = 0;  // The latest call to which another host has given the VM's reply.
     Time replied_at = kLongAgo;
     Time asked_at = kLongAgo;
@@ -105,6 +102,8 @@ class Router {
   std::unordered_map<uint64_t, Call> calls_;
   std::map<std::string, Waiting> waiting_;
   boost::unordered_flat_map<Origin, uint64_t, HashOfOrigin> origins_;
+  // The latest call that was sent on, by the hash of its VM with its client and number, and with its key.
+  boost::unordered_flat_map<uint64_t, uint64_t> sent_on_, sent_with_key_;
   LinkTimes link_times_;
   std::map<HostId, uint64_t> last_questions_;  // That each has asked of this host.
   std::map<HostId, Time> questioned_at_;       // When this host last asked each for an age.
