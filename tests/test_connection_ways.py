@@ -236,16 +236,34 @@ def test_a_job_whose_tunnel_is_stopped_before_its_streams_end_is_not_finished(cl
     assert losses(cluster)
 
 
-@open_bug("from reading: a tunnel takes any failure of its socket for the peer's own abort", race=True)
-def test_a_job_whose_end_a_firewall_refuses_beyond_its_tunnel_is_not_finished(cluster, bank, tmp_path):
+@pytest.mark.parametrize("path", ["address", "tunnel"])
+def test_a_job_whose_end_a_firewall_refuses_is_not_finished(cluster, bank, tmp_path, path):
+    with create_payer(cluster, tmp_path, path, UPLOADER), bank.accept()[0] as connection:
+        assert connection.recv(99) == b"pay\n"
+        ip(f"rule add to {BANK[0]} ipproto tcp dport {BANK[1]} blackhole")  # Or a quick FIN could still arrive.
+        try:
+            connection.sendall(b"!")
+            wait_for(lambda: "closed" in console(cluster, "till"), "the close")
+            # In this mode a socket goes with no word, so the FIN meets the bare reset that a firewall would send.
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+            connection.close()
+        finally:
+            ip(f"rule del to {BANK[0]} ipproto tcp dport {BANK[1]} blackhole")
+        cluster.wait_for_vm("till", lambda vm: vm["exit"] and not vm["has_paid"])
+    assert any("not the end of their stream" in loss for loss in losses(cluster)), losses(cluster)
+
+
+@pytest.mark.parametrize("reads_the_end", [False, True])
+def test_a_job_whose_bank_aborts_beyond_its_tunnel_is_finished(cluster, bank, tmp_path, reads_the_end):
     with create_payer(cluster, tmp_path, "tunnel", UPLOADER), bank.accept()[0] as connection:
         assert connection.recv(99) == b"pay\n"
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         connection.sendall(b"!")
-        # In this mode a socket goes with no word, so the FIN meets the bare reset that a firewall would send.
-        connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        if reads_the_end:  # Linux has yet to acknowledge that.
+            assert connection.recv(99) == b""
         connection.close()
         cluster.wait_for_vm("till", lambda vm: vm["exit"] and not vm["has_paid"])
-    assert losses(cluster)
+    assert losses(cluster) == []
 
 
 def test_a_restart_during_the_drain_forgives_no_loss(cluster, bank, tmp_path):

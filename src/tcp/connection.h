@@ -54,6 +54,8 @@ struct Options {
   std::optional<Duration> user_timeout;  // TCP_USER_TIMEOUT. It replaces the limits on tries, once open.
   // It times out when the peer has answered so many probes in a row with a shut window. They back off.
   std::optional<int> window_probes;
+  // Its reset has no ACK, and so does not tell the peer that nobody waits for the end of its stream.
+  bool resets_bare = false;
   bool operator==(const Options&) const = default;
 };
 

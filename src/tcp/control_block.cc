@@ -281,8 +281,8 @@ std::optional<Packet> ControlBlock::next_packet(Time now) {
     return Packet(Segment{.source = ends_.local,
                           .destination = ends_.remote,
                           .sequence = *std::exchange(reset_to_send_, std::nullopt),
-                          .acknowledgment = on_wire(receiver_.confirmed()),
-                          .flags = kRst | kAck});
+                          .acknowledgment = options_.resets_bare ? 0 : on_wire(receiver_.confirmed()),
+                          .flags = static_cast<uint8_t>(options_.resets_bare ? kRst : kRst | kAck)});
   }
   if (is_opening() && std::exchange(syn_to_send_, false)) return syn_packet(now);
   if (const size_t mtu = commons_.settings.mtu_to(ends_.remote.address);

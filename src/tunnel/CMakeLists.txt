@@ -1,5 +1,6 @@
 keel_library(keel_tunnel
-  SOURCES bundle.cc channel.cc client.cc frames.cc options.cc relay.cc server.cc splice.cc tun_device.cc
+  SOURCES bundle.cc channel.cc client.cc frames.cc options.cc relay.cc reset_screen.cc server.cc splice.cc
+          tun_device.cc
   DEPS keel_client keel_protocol)
 
 keel_library(keel_tunnel_testing SOURCES test_cluster.cc test_guest.cc test_peer.cc DEPS keel_tunnel keel_net_testing)

@@ -36,15 +36,6 @@ network::TunnelUses uses_of(const Relay::Options& options) {
   return uses;
 }
 
-// With an ACK, a reset tells the guest that its peer has aborted, and so waits for no end of the stream. The
-// relay's own end must not say that. A refusal keeps its ACK, without which it would be ignored.
-tcp::Packet as_last_word(const tcp::Packet& packet) {
-  const tcp::Parsed parsed = tcp::parse(packet.headers());
-  const auto* segment = std::get_if<tcp::Segment>(&parsed);
-  if (segment == nullptr || !segment->has(tcp::kRst) || segment->sequence == 0) return packet;
-  return tcp::Packet(tcp::Segment{segment->source, segment->destination, segment->sequence, 0, tcp::kRst});
-}
-
 class StackRelay final : public Relay, tcp::Listener {
  public:
   StackRelay(const Executor& executor, Options options)
@@ -215,7 +206,7 @@ class StackRelay final : public Relay, tcp::Listener {
       while (has_more && batch_.size() < kFrameTarget) {
         const std::optional<tcp::Packet> packet = stack_.next_packet(now);
         has_more = packet.has_value();
-        if (packet) is_over_ ? add_packet(as_last_word(*packet)) : add_packet(*packet);
+        if (packet) add_packet(*packet);
       }
       if (!batch_.empty()) client_.send(Bytes(std::string(batch_)));
     }

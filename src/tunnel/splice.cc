@@ -25,6 +25,8 @@ constexpr Duration kLatestLook = 100ms;
 constexpr tcp::KeepAlive kKeepAlive;
 // About 25 s. A guest that reads only once it has written all would otherwise wait for ever.
 constexpr int kWindowProbesOfWriter = 6;
+// The local program's own TCP has gathered what it wanted to.
+constexpr tcp::Options kOptions{.no_delay = true, .urgent_inline = true, .resets_bare = true};
 
 void set_linger(const Socket& socket, linger value) {
   ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &value, sizeof value);
@@ -57,8 +59,7 @@ Splice::~Splice() {
 
 void Splice::join(tcp::Connection& connection) {
   connection_ = &connection;
-  // The local program's own TCP has gathered what it wanted to.
-  connection.set_options({.no_delay = true, .urgent_inline = true});
+  connection.set_options(kOptions);
   stir();
 }
 
@@ -99,10 +100,16 @@ bool Splice::work() {
 
 // The socket still gives what came before its reset, and the guest may take any time to read that.
 bool Splice::outlast_local_failure() {
-  if (connection_->status().unread > 0)
-    connection_->set_options(
-        {.no_delay = true, .urgent_inline = true, .window_probes = kWindowProbesOfWriter});
+  tcp::Options options = kOptions;
+  if (connection_->status().unread > 0) options.window_probes = kWindowProbesOfWriter;
+  options.resets_bare = to_local_ != ToLocal::ended && !has_peer_aborted();
+  connection_->set_options(options);
   return from_local_ == FromLocal::open || !connection_->all_acknowledged();
+}
+
+// A reset that came before the socket was shut down has cut no FIN short, as at an address.
+bool Splice::has_peer_aborted() const {
+  return (error_ == ECONNRESET || error_ == EPIPE) && (!screen_ || screen_->is_up());
 }
 
 void Splice::write_local() {
@@ -110,7 +117,7 @@ void Splice::write_local() {
     const ssize_t count =
         ::send(socket_->descriptor(), &unwritten_[written_], unwritten_.size() - written_, MSG_NOSIGNAL);
     if (count < 0 && errno != EAGAIN) {
-      has_taken_error_ = errno != EPIPE;  // That one follows a FIN.
+      if (error_ == 0) error_ = errno;
       confirm();
       to_local_ = ToLocal::broken;
       return;
@@ -134,6 +141,7 @@ void Splice::write_local() {
     }
   }
   if (!unwritten_.empty() || !connection_->peer_finished()) return;
+  screen_.emplace(socket_->descriptor());
   const bool is_shut = ::shutdown(socket_->descriptor(), SHUT_WR) == 0;
   if (!is_shut) confirm();
   to_local_ = is_shut ? ToLocal::ending : ToLocal::broken;
@@ -153,6 +161,7 @@ void Splice::confirm() {
   unconfirmed_ -= bytes;
   if (count > bytes) {
     connection_->note_end_read();
+    screen_->lower();
     to_local_ = ToLocal::ended;
   }
   if (count > 0) moved_at_ = steady_now();
@@ -167,6 +176,7 @@ void Splice::look_later() {
     const bool is_closed = has_closed(*socket_);
     confirm();
     if (is_closed && (unconfirmed_ > 0 || to_local_ == ToLocal::ending)) to_local_ = ToLocal::broken;
+    if (to_local_ == ToLocal::ending && screen_->may_have_caught()) screen_->lower();
     stir();
   });
 }
@@ -177,7 +187,9 @@ void Splice::read_local() {
   const size_t room = std::min(connection_->room(), buffers_.for_reading.size());
   if (!connection_->opened() || !unsent_.empty() || room == 0 || awaits_readable_) return;
   const ssize_t count = ::recv(socket_->descriptor(), buffers_.for_reading.data(), room, 0);
-  const bool has_failed = count < 0 ? errno != EAGAIN : count == 0 && has_taken_error_;
+  if (count < 0 && errno != EAGAIN && error_ == 0) error_ = errno;
+  // After a send has taken the error, a broken stream reads as ended. EPIPE does follow a FIN.
+  const bool has_failed = count < 0 ? errno != EAGAIN : count == 0 && error_ != 0 && error_ != EPIPE;
   is_look_due_ |= count >= 0;  // What has come may have acknowledged something.
   if (has_failed || count == 0) {
     if (!has_failed) connection_->shut_down();

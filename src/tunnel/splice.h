@@ -4,11 +4,15 @@
 // The guest's bytes, and their end, are acknowledged only once the local peer has acknowledged them. So the
 // guest's kernel knows what is lost, as it would with no tunnel. Linux acknowledges the local peer's bytes by
 // itself, so all of those go to the guest before any reset does.
+//
+// A reset with an ACK tells the guest that its peer has aborted, and so waits for no end of the stream. Any
+// other failure of the socket, and the relay's own end, is passed on as a bare reset.
 #pragma once
 
 #include "net/socket.h"
 #include "net/timer.h"
 #include "tcp/connection.h"
+#include "tunnel/reset_screen.h"
 
 namespace keel::tunnel {
 
@@ -51,6 +55,7 @@ class Splice final : public tcp::User {
   void confirm();
   void look_later();
   bool outlast_local_failure();
+  bool has_peer_aborted() const;
 
   const std::unique_ptr<Socket> socket_;
   Buffers& buffers_;
@@ -69,7 +74,8 @@ class Splice final : public tcp::User {
   bool is_look_due_ = false;
   bool is_stirred_ = false;
   bool is_watched_ = false;
-  bool has_taken_error_ = false;  // A send has, so a read would show the broken stream as ended.
+  int error_ = 0;                      // The socket's, which it gives to only one call.
+  std::optional<ResetScreen> screen_;  // From when the socket is shut down.
   Timer look_timer_;
 };
 
