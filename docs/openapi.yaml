@@ -649,6 +649,7 @@ paths:
                   given_up_hosts: {type: array, items: {type: string}, description: Those that may be running a deleted original or what a forced recovery gave up}
                   other_copy: {type: [string, "null"], description: "Why another copy may make the same calls, which needs `beside_original`"}
                   own_work: {type: [string, "null"], description: "Why the guest may pay again with no request, if it may"}
+                  undeclared: {type: boolean, description: "It has shown no such work, but is not declared safe to end between requests"}
                   taken_requests:
                     type: array
                     description: Those that the guest will go on with, whatever their clients do

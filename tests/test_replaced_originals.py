@@ -7,14 +7,19 @@ from contextlib import suppress
 
 import pytest
 
-from harness import CommandFailed, wait_for
+from harness import BUILD, CommandFailed, wait_for
 from harness.connections import create_redis, tunnel
 from https_receiver import Receiver
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
-from test_restart import keel
+from test_restart import REFUSED, keel
 from test_services import Service
 from test_vm_outlets import Pair, callee_program, program  # noqa: F401
+
+
+def declare_lost(cluster, *hosts):
+    for host in hosts:
+        wait_for(lambda: keel(cluster, "host", "lost", host, "--accept-loss").returncode == 0, f"{host} to be lost")
 
 
 def test_a_restored_caller_books_nothing_at_a_replaced_callee(
@@ -98,8 +103,7 @@ def test_an_original_that_was_replaced_while_paused_stays_closed_through_a_rebui
     c.wait_for_vm("copy", lambda vm: vm["protected"])
     c.dev("kill", "h4", "h5", "h6")
     snapshot = c.dev("snapshot", "lease-store")["snapshot"]
-    if deleted:
-        c.keel("vm", "delete", ledger, accept_loss=True)
+    c.keel("vm", "delete", ledger, accept_loss=True) if deleted else declare_lost(c, "h4", "h5", "h6")
     assert not review(c, "copy", "--replace", "--withdrawn", "--calls")["held"]
     c.keel("vm", "start", "copy")
     c.dev("kill", "h1", "h2", "h3")
@@ -136,6 +140,7 @@ def test_so_does_one_that_no_copy_lists(start_cluster, callee_program, tmp_path)
     copy(ledger, "copy")
     c.dev("kill", "h4", "h5", "h6")
     snapshot = c.dev("snapshot", "lease-store")["snapshot"]
+    declare_lost(c, "h4", "h5", "h6")
     accept("copy", "--replace", "--withdrawn")
     c.keel("vm", "start", "copy")
     heir = copy("copy", "third")
@@ -183,3 +188,27 @@ def test_a_replaced_original_confirms_nothing_over_tcp(start_cluster, tmp_path):
     c.dev("kill", c.wait_until_protected("ledger")["primary"])
     c.wait_for_vm("ledger", lambda vm: vm["generation"] > 1 and "replaced by its copy" in vm["reason"])
     assert not lets_in()
+
+
+@pytest.mark.network_faults
+@pytest.mark.parametrize("remedy", ["heal", "lose"])
+def test_no_copy_replaces_an_original_that_may_confirm_on_hosts_that_are_cut_off(start_cluster, tmp_path, remedy):
+    c = start_cluster(hosts=6, racks=3, lease_members=1)
+    c.keel("vm", "create", "ledger", "--program", BUILD / "guests/bookkeeper", "--disk", 1, "--hosts", "h4,h5,h6")
+    primary = c.wait_until_protected("ledger")["primary"]
+    far = [primary, min({"h4", "h5", "h6"} - {primary})]
+    c.keel("vm", "export", "ledger", tmp_path / "export")
+    c.keel("vm", "import", "copy", tmp_path / "export", "--hosts", "h1,h2,h3")
+    c.wait_for_vm("copy", lambda vm: vm["protected"])
+    c.dev("partition", *far)
+
+    refused = keel(c, "vm", "accept", "copy", "--replace")
+    assert refused.returncode == REFUSED and all(host in refused.stderr for host in far), refused
+    assert review(c, "copy")["held"]
+    if remedy == "heal":
+        c.dev("heal")
+        c.wait_for_vm("ledger", lambda vm: "replaced by its copy" in vm["reason"] or vm["state"] == "halted")
+    else:
+        c.dev("kill", *far)
+        declare_lost(c, *far)
+    assert not review(c, "copy", "--replace")["held"]

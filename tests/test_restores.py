@@ -57,13 +57,15 @@ def test_a_request_that_the_guest_had_taken_is_shown_and_can_be_dropped(tmp_path
         assert sum(entry["kind"] == "applied" for entry in c.audit()) == 1
 
 
-def test_a_bulk_accept_leaves_out_a_job_that_has_not_finished(start_cluster, tmp_path):
+def test_a_bulk_accept_leaves_out_an_unfinished_job_and_an_undeclared_service(start_cluster, tmp_path):
     c = start_cluster(hosts=3, racks=3, lease_members=1)
-    c.create_vm("teller", "bookkeeper", disk_mib=1)
-    c.send("teller", "pay early")
+    c.create_vm("teller", "bookkeeper", disk_mib=1, safe_to_end="between-requests")
+    c.create_vm("unsaid", "bookkeeper", disk_mib=1)
+    for name in "teller", "unsaid":
+        c.send(name, f"pay early-{name}")
     c.create_vm("payroll", "starter", args=["pay=first"], run="january")
     c.wait_for_vm("payroll", lambda vm: vm["swaps_answered"] == 1)
-    for name, request in ("teller", "pay late"), ("payroll", "do pay=second"):
+    for name, request in ("teller", "pay late"), ("unsaid", "pay later"), ("payroll", "do pay=second"):
         c.keel("vm", "export", name, tmp_path / name)
         c.send(name, request)
         c.wait_for_vm(name, lambda vm: vm["swaps_answered"] == 2)
@@ -72,10 +74,10 @@ def test_a_bulk_accept_leaves_out_a_job_that_has_not_finished(start_cluster, tmp
         c.keel("vm", "label", name + "-2", "restored=yes")
         assert review(c, name + "-2", "--replace")["held"]
 
-    for options in ([], ["--with-taken"]):
+    for options, held in (([], {"unsaid-2", "payroll-2"}), (["--with-taken"], {"unsaid-2", "payroll-2"}),
+                          (["--with-taken", "--with-undeclared"], {"payroll-2"})):
         reports = review(c, "restored=yes", "--listed", "--calls", *options)["vms"]
-        assert {name: report["held"] for name, report in reports.items()} == {"teller-2": False,
-                                                                              "payroll-2": True}
+        assert (len(reports), {name for name, report in reports.items() if report["held"]}) == (3, held)
     assert reports["payroll-2"]["own_work"]
     assert not review(c, "payroll-2", "--listed")["held"]
 

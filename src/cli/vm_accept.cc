@@ -22,6 +22,7 @@ struct Options {
   bool withdrawn = false;
   bool listed = false;
   bool with_taken = false;
+  bool with_undeclared = false;
   std::string outcomes_file;
 };
 
@@ -90,6 +91,11 @@ std::string why_not_as_listed(const Cli& cli, const Options& options, const Json
                                      ? describe_own_work(report)
                                      : "Its host is too old to say whether it pays with no request.\n";
     if (!own_work.empty()) return "until you accept it by its name. " + own_work + describe_taken(report);
+    if (report.value("undeclared", false) && !options.with_undeclared) {
+      return "without --with-undeclared. It is not declared --safe-to-end between-requests, so a timer or a "
+             "queue of its own may pay again.\n" +
+             describe_taken(report);
+    }
   }
   const std::string taken = options.with_taken ? "" : describe_taken(report);
   return taken.empty() ? "" : "without --with-taken. " + taken;
@@ -281,6 +287,10 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
   command
       .add_flag("--with-taken", options->with_taken,
                 "Let --listed accept a guest that will go on with requests too")
+      ->needs("--listed");
+  command
+      .add_flag("--with-undeclared", options->with_undeclared,
+                "You vouch that the selected services with no --safe-to-end pay only for requests")
       ->needs("--listed");
   add_outcomes_option(command, options->outcomes_file);
 }

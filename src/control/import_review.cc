@@ -53,6 +53,7 @@ class Review : public std::enable_shared_from_this<Review> {
         taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
       own_outlets_ = state.outlets_in_use();
       own_work_ = own_work_in(state);
+      is_undeclared_ = may_hide_own_work(state);
       can_call_ = !request_.copy.goal.network.empty() ||
                   (state.program && !http_outlets_in(state.program->environment).empty());
       if (is_held_) read_copy(state);
@@ -140,7 +141,8 @@ class Review : public std::enable_shared_from_this<Review> {
                             .other_copy = other_copy_,
                             .given_up = *hosts,
                             .taken_requests = taken_requests_,
-                            .own_work = can_call_ ? own_work_ : ""};
+                            .own_work = can_call_ ? own_work_ : "",
+                            .is_undeclared = can_call_ && is_undeclared_};
       if (result.held) return done_(result);
       amend(
           [](const DeviceState&) {
@@ -293,23 +295,23 @@ class Review : public std::enable_shared_from_this<Review> {
                       });
   }
 
-  // A holder that does not answer cannot be waited for, since its loss may be why there is a copy. Any other
-  // will find the word in the record that it claims.
+  // The tries also outlast a failover from a holder that has died.
   void confirm_closing(const VmRecord& original, int tries_left) {
-    const auto answered = [this, self = shared_from_this(), original, tries_left](const auto& reports) {
-      const auto is_open = [&](const VmStatus& vm) {
-        // A holder of 0.7.0 does not say, and closes all but TCP.
-        return vm.id == original.id && vm.state == VmState::running &&
-               !vm.is_replaced.value_or(original.goal.network.empty());
-      };
-      if (reports.empty() || std::ranges::none_of(reports.begin()->second.vms, is_open))
-        return note_originals();
+    const auto found = [this, self = shared_from_this(), original, tries_left](const Result<Unaware>& unaware) {
+      if (!unaware) return done_(unanswered(unaware.error()));
+      if (unaware->hosts.empty()) return note_originals();
       if (tries_left > 0) return close_original(tries_left);
-      done_(fail(Errc::unavailable,
-                 "{} is held: its original {} still takes work on {}. Stop that, and try again", name(),
-                 original.name, original.holder));
+      if (unaware->holder_answers) {
+        return done_(fail(Errc::unavailable,
+                          "{} is held: its original {} still takes work on {}. Stop that, and try again",
+                          name(), original.name, original.holder));
+      }
+      done_(fail(Errc::conflict, reason::kCannotFence,
+                 "{} is held: {} may be cut off, and still confirm work for its original {}. Bring them back, or "
+                 "switch them off and run `keel host lost`. Then repeat this",
+                 name(), fmt::join(unaware->hosts, ","), original.name));
     };
-    node_.survey({original.holder}, original.name, kSurveyWait, answered);
+    find_unaware(node_, ports_, original, found);
   }
 
   // The lease store may be restored before the original's hosts have heard of its end, and likewise those of
@@ -463,8 +465,10 @@ class Review : public std::enable_shared_from_this<Review> {
       result.findings.push_back(*each.findings);
     }
     if (can_call_ ||
-        std::ranges::any_of(result.risks, [](const Risk& risk) { return risk.swaps.has_value(); }))
+        std::ranges::any_of(result.risks, [](const Risk& risk) { return risk.swaps.has_value(); })) {
       result.own_work = own_work_;
+      result.is_undeclared = is_undeclared_;
+    }
     const auto store = [&](const DeviceState& state) {
       std::vector<DeviceEvent> events = hold_events(state, origin_, result.risks, runs_alone(), reason);
       if (may_run && has_calls_ && state.origin)
@@ -506,6 +510,7 @@ class Review : public std::enable_shared_from_this<Review> {
   Secrets secrets_;
   std::vector<RequestKey> taken_requests_;
   std::string own_work_;
+  bool is_undeclared_ = false;
   bool can_call_ = false;  // Its own program can, or use TCP.
   lineage::Ancestors ancestors_;
   OutletNames call_outlets_;  // This and the next are the export's.

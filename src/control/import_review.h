@@ -36,7 +36,9 @@ struct Reviewed {
   std::vector<HostId> given_up;  // May be running a deleted original, or what a recovery gave up.
   // Its guest has taken these and not answered. It goes on with them by itself, whatever their clients do.
   std::vector<RequestKey> taken_requests;
-  std::string own_work;  // As in own_work.h, unless it could repeat no payment.
+  // These two are as in own_work.h, unless it could repeat no payment.
+  std::string own_work;
+  bool is_undeclared = false;
 };
 
 // On the copy's holder. It answers once the result is committed, so never if the host loses the VM first.

@@ -62,6 +62,36 @@ void allow_for_given_up(const std::vector<HostId>& hosts, Original& original) {
   original.no_calls_since.reset();
 }
 
+bool is_lost(const HostId& host, const std::vector<Entry>& lives) {
+  const auto life = std::ranges::find(lives, life_key(host), &Entry::key);
+  return life != lives.end() && decode_life(*life).value_or(LifeRecord{}).lost;
+}
+
+// Any later holder finds the word in the record that it claims. So only the present one matters, and an earlier
+// one that still has a quorum.
+Unaware unaware_of(const VmRecord& replaced, const std::map<HostId, HostReport>& reports,
+                   const std::vector<Entry>& lives) {
+  const auto is_open = [&](const VmStatus& vm) {
+    // A holder of 0.7.0 does not say, and closes all but TCP.
+    return vm.id == replaced.id &&
+           !vm.is_replaced.value_or(vm.state != VmState::running || replaced.goal.network.empty());
+  };
+  const auto holder = reports.find(replaced.holder);
+  if (holder != reports.end() && std::ranges::any_of(holder->second.vms, is_open))
+    return {.holder_answers = true, .hosts = {replaced.holder}};
+  const auto follows_an_earlier = [&](const ReplicaStatus& replica) {
+    return replica.vm == replaced.id && replica.promised < replaced.generation;
+  };
+  std::vector<HostId> hosts = replaced.hosts();
+  std::erase_if(hosts, [&](const HostId& host) {
+    return reports.contains(host) ? std::ranges::none_of(reports.at(host).replicas, follows_an_earlier)
+                                  : is_lost(host, lives);
+  });
+  const bool holder_is_silent = holder == reports.end() && !is_lost(replaced.holder, lives);
+  if (!holder_is_silent && hosts.size() <= kReplicas / 2) hosts.clear();
+  return {.hosts = std::move(hosts)};
+}
+
 }  // namespace
 
 bool rebuilt_between(Generation earlier, Generation later) {
@@ -91,6 +121,16 @@ void find_original(Node& node, Ports ports, const device::Origin& origin, Callba
   ports.leases.get(vm_key(origin.name), read);
 }
 
+void find_unaware(Node& node, Ports ports, const VmRecord& replaced, Callback<Unaware> done) {
+  const auto listed = [&node, replaced, done = std::move(done)](const Result<std::vector<Entry>>& lives) {
+    if (!lives) return done(pass_on(lives));
+    node.survey(replaced.hosts(), replaced.name, kSurveyWait, [replaced, lives, done](const auto& reports) {
+      done(unaware_of(replaced, reports, *lives));
+    });
+  };
+  ports.leases.list(std::string(kLifeKeyPrefix), listed);
+}
+
 // No record says who the members were, so any host may have been one until it has answered.
 void find_given_up(Node& node, Ports ports, const VmRecord& recovered, Callback<std::vector<HostId>> done) {
   const auto listed = [&node, known = ports.network.hosts(), recovered,
@@ -98,9 +138,7 @@ void find_given_up(Node& node, Ports ports, const VmRecord& recovered, Callback<
     if (!lives) return done(pass_on(lives));
     std::vector<HostId> hosts = known;
     std::erase_if(hosts, [&](const HostId& host) {
-      const auto life = std::ranges::find(*lives, life_key(host), &Entry::key);
-      return recovered.member_on(host) != nullptr ||
-             (life != lives->end() && decode_life(*life).value_or(LifeRecord{}).lost);
+      return recovered.member_on(host) != nullptr || is_lost(host, *lives);
     });
     if (hosts.empty()) return done(hosts);
     node.survey(hosts, recovered.name, kSurveyWait, [hosts, recovered, done](const auto& reports) mutable {

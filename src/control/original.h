@@ -34,6 +34,13 @@ bool rebuilt_between(Generation earlier, Generation later);
 // Fails if the lease store does not answer.
 void find_original(Node& node, Ports ports, const device::Origin& origin, Callback<Original> done);
 
+// A VM needs no lease store to run, so a record that names its copy closes it only once its hosts have heard.
+struct Unaware {
+  bool holder_answers = false;  // And still takes work.
+  std::vector<HostId> hosts;    // Those that may go on with it. None once it is closed for good.
+};
+void find_unaware(Node& node, Ports ports, const VmRecord& replaced, Callback<Unaware> done);
+
 // A VM that was recovered by force is a copy too: of the history that was given up. This gives the hosts that
 // may be running that, which are none unless they could make a quorum.
 void find_given_up(Node& node, Ports ports, const VmRecord& recovered, Callback<std::vector<HostId>> done);

@@ -44,4 +44,10 @@ std::string own_work_in(const DeviceState& state) {
   return declared::counts_as_job(environment) ? "it is a job that has not finished" : "it is a worker";
 }
 
+bool may_hide_own_work(const DeviceState& state) {
+  const Environment environment = state.program ? state.program->environment : Environment{};
+  return !state.exit && declared::safe_to_end(environment) != declared::SafeToEnd::between_requests &&
+         own_work_in(state).empty();
+}
+
 }  // namespace keel

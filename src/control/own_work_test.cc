@@ -50,6 +50,9 @@ TEST(OwnWork, OnlyAProgramThatAnswersRequestsOrStaysEndedHasNone) {
     if (row.past == tcp) journal.record(device::Extension{extension::kTraffic, "", "1"});
     if (row.past >= success) journal.record(device::Ended{GuestExit{.code = row.past == failure ? 1 : 0}});
     EXPECT_EQ(!own_work_in(journal.state()).empty(), row.has_own_work) << "row " << &row - rows.data();
+    const bool is_declared = std::ranges::count(row.environment, kBetween) > 0;
+    EXPECT_EQ(may_hide_own_work(journal.state()), !row.has_own_work && !is_declared && row.past < success)
+        << "row " << &row - rows.data();
   }
 }
 

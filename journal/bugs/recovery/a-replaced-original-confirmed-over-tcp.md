@@ -9,6 +9,6 @@ Found by a tester (a model).
 **Fix.** `Tenure::replaced_by` is the one answer, from the record or else the state. The inbox refuses by it, admission gives the guest no request that was already waiting, and the network withholds the VM's rules, which resets its connections. The status says so.
 `accept --replace` now also asks the original's holder whether it has heard, and fails if that answers and is still open.
 
-**Cost, and what is left.** A holder that does not answer is not waited for, since its loss is the usual reason for a copy. If it is only cut off, it confirms until it hears. An original with TCP rules on a host of 0.7.0 must be stopped first.
+**Cost, and what is left.** A holder that did not answer was at first [not waited for](a-cut-off-original-confirmed-after-its-replacement.md). An original with TCP rules on a host of 0.7.0 must be stopped first.
 
 **Test.** `test_a_replaced_original_confirms_nothing_over_tcp`.

@@ -12,4 +12,10 @@
 The state shows it by a declaration (`job`, `worker`, a run's name, `on-exit`), by a pending restart, by a payment outside any request, by data over TCP, or by having no port and never having paid for a request.
 A VM that could repeat no swap and can make no call passes anyway. If the copy's holder is too old to say, the VM is left out.
 
-**What is left.** An undeclared service with a timer passes if that had never paid while the service was idle, or if 0.6.0 made the backup. The manual says to declare it `on-exit`.
+**Undeclared services.** That rule took the lack of a sign for proof. A service with a timer passed if that had never paid while it was idle, or if 0.6.0 made the backup.
+
+| Option | Why not, or why |
+|---|---|
+| Look for a timer in the guest | Every idle Go, Node or Python server has one |
+| Free it, and hold any payment that it makes outside a request | A busy service always has a request open |
+| **Leave it out, unless the operator vouches for all such with `--with-undeclared`** | Chosen. The default is safe, and a hundred ordinary VMs still take one command. The option frees nothing that has shown work of its own |

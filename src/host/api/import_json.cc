@@ -57,6 +57,7 @@ Json review_json(const std::string& vm, const Reviewed& review) {
           {"risks", std::move(risks)},
           {"taken_requests", std::move(taken)},
           {"own_work", review.own_work.empty() ? Json() : Json(review.own_work)},
+          {"undeclared", review.is_undeclared},
           {"calls", review.may_repeat_calls},
           {"other_copy", review.other_copy.empty() ? Json() : Json(review.other_copy)},
           {"given_up_hosts", std::move(given_up)},
