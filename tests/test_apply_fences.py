@@ -12,7 +12,6 @@ from contextlib import closing, contextmanager
 import pytest
 
 from harness import BUILD, wait_for
-from open_bugs import open_bug
 from test_apply import UNKNOWN, c, declare  # noqa: F401
 from test_calls import connect
 from test_rollout_records import rollouts
@@ -128,7 +127,6 @@ def test_a_new_files_grace_does_not_shorten_the_default(c, declare):  # noqa: F8
     assert c.send("teller", "block") == "5", c.keel("vm", "logs", "teller")["console"]
 
 
-@open_bug("a host checks the rollout's record before a change, and not in the same swap", race=True)
 def test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken(c):  # noqa: F811
     def store(*records):
         stored = rollouts(c) | {"rollouts": records}

@@ -72,7 +72,7 @@ void Commands::cancel_move(const std::string& vm, Callback<VmRecord> done, const
 }
 
 void Commands::prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
-                           const Wanted& wanted) {
+                           const Wanted& wanted, std::vector<Entry> conditions) {
   const auto change = [site, wanted](const VmRecord& record) {
     Goal goal = record.goal;
     goal.prefer_site = site;
@@ -81,7 +81,7 @@ void Commands::prefer_site(const std::string& vm, const std::string& site, const
   const auto changed = [this, done](const Result<VmRecord>& record) {
     record && !record->goal.prefer_site.empty() ? unpin(*record, done) : done(record);
   };
-  node_.change_goal(vm, change, lifetime_.guard(changed), /*fences=*/true);
+  node_.change_goal(vm, change, lifetime_.guard(changed), /*fences=*/true, std::move(conditions));
 }
 
 // A pin that is newer than the record is that of a later move, and stays.

@@ -15,7 +15,7 @@ class Commands {
             const Wanted& wanted);
   void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted);
   void prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
-                   const Wanted& wanted);
+                   const Wanted& wanted, std::vector<Entry> conditions);
   void set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done, const Wanted& wanted);
   void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done, const Wanted& wanted);
   void follow_drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);

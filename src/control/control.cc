@@ -172,8 +172,8 @@ void Control::cancel_move(const std::string& vm, Callback<VmRecord> done, const 
 }
 
 void Control::prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
-                          const Wanted& wanted) {
-  parts_->commands.prefer_site(vm, site, done, wanted);
+                          const Wanted& wanted, std::vector<Entry> conditions) {
+  parts_->commands.prefer_site(vm, site, done, wanted, std::move(conditions));
 }
 
 void Control::review_import(ReviewRequest request, Callback<Reviewed> done) {

@@ -76,7 +76,7 @@ class Control {
   void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted = always_wanted);
   // An empty `site` ends the preference. The controller makes the move, even if an operator has moved the VM.
   void prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
-                   const Wanted& wanted = always_wanted);
+                   const Wanted& wanted = always_wanted, std::vector<Entry> conditions = {});
 
   void review_import(ReviewRequest request, Callback<Reviewed> done);  // See import_review.h.
 

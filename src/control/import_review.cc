@@ -297,7 +297,8 @@ class Review : public std::enable_shared_from_this<Review> {
 
   // The tries also outlast a failover from a holder that has died.
   void confirm_closing(const VmRecord& original, int tries_left) {
-    const auto found = [this, self = shared_from_this(), original, tries_left](const Result<Unaware>& unaware) {
+    const auto found = [this, self = shared_from_this(), original,
+                        tries_left](const Result<Unaware>& unaware) {
       if (!unaware) return done_(unanswered(unaware.error()));
       if (unaware->hosts.empty()) return note_originals();
       if (tries_left > 0) return close_original(tries_left);
@@ -306,10 +307,11 @@ class Review : public std::enable_shared_from_this<Review> {
                           "{} is held: its original {} still takes work on {}. Stop that, and try again",
                           name(), original.name, original.holder));
       }
-      done_(fail(Errc::conflict, reason::kCannotFence,
-                 "{} is held: {} may be cut off, and still confirm work for its original {}. Bring them back, or "
-                 "switch them off and run `keel host lost`. Then repeat this",
-                 name(), fmt::join(unaware->hosts, ","), original.name));
+      done_(fail(
+          Errc::conflict, reason::kCannotFence,
+          "{} is held: {} may be cut off, and still confirm work for its original {}. Bring them back, or "
+          "switch them off and run `keel host lost`. Then repeat this",
+          name(), fmt::join(unaware->hosts, ","), original.name));
     };
     find_unaware(node_, ports_, original, found);
   }

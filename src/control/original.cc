@@ -67,8 +67,8 @@ bool is_lost(const HostId& host, const std::vector<Entry>& lives) {
   return life != lives.end() && decode_life(*life).value_or(LifeRecord{}).lost;
 }
 
-// Any later holder finds the word in the record that it claims. So only the present one matters, and an earlier
-// one that still has a quorum.
+// Any later holder finds the word in the record that it claims. So only the present one matters, and an
+// earlier one that still has a quorum.
 Unaware unaware_of(const VmRecord& replaced, const std::map<HostId, HostReport>& reports,
                    const std::vector<Entry>& lives) {
   const auto is_open = [&](const VmStatus& vm) {

@@ -11,8 +11,8 @@
 namespace keel {
 namespace {
 
-// A nested transaction may use only the operations that its parent leaves, and a swap needs up to three.
-constexpr size_t kBatchCalls = EtcdClient::kMaxOperations - 3;
+// A nested transaction may use only the operations that its parent leaves, and a swap needs up to four.
+constexpr size_t kBatchCalls = EtcdClient::kMaxOperations - 4;
 constexpr size_t kBatchBytes = 512 * KiB;  // etcd takes 1.5 MiB by default.
 constexpr size_t kMaxOpenCalls = 32768;
 constexpr Duration kMostQueued = 1s;  // Behind a batch that fails.
@@ -50,9 +50,10 @@ class BatchingStore final : public EtcdLeaseStore {
     etcd::RequestOp operation;
     etcd::TxnRequest& txn = *operation.mutable_request_txn();
     require_revision(txn, key, expected);
-    KEEL_ASSERT(conditions.size() <= 2);
+    KEEL_ASSERT(conditions.size() <= 3);
     for (const Entry& other : conditions)
-      require_value(txn, other.key, other.value.empty() ? std::nullopt : std::optional(other.value));
+      other.value.empty() ? require_revision(txn, other.key, other.revision)
+                          : require_value(txn, other.key, other.value);
     value ? set_put(txn.add_success(), key, *value) : set_delete(txn.add_success(), key);
     set_get(txn.add_failure(), key);
     enqueue(

@@ -168,7 +168,8 @@ void Hostnames::read(const std::string& hostname, Callback<std::optional<Exposur
               }));
 }
 
-void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Callback<Exposure> done) {
+void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Callback<Exposure> done,
+                        std::vector<Entry> conditions) {
   next.changed_ns = std::max(ports_.wall_clock_ns(), last ? last->changed_ns + 1 : 0);
   const auto overtaken = fail(Errc::busy, "another command has just changed {}", next.hostname);
   const auto swapped = [=, this, done = std::move(done)](const Result<Swapped>& result) {
@@ -178,10 +179,10 @@ void Hostnames::replace(const std::optional<Exposure>& last, Exposure next, Call
     renew_edition([=](const Result<>& renewed) { done(renewed.map([&] { return next; })); });
   };
   const std::string key = key_of(next.hostname);
-  leases_.get(key, lifetime_.guard([=, this](const Result<Entry>& entry) {
+  leases_.get(key, lifetime_.guard([=, this, conditions = std::move(conditions)](const Result<Entry>& entry) {
     if (!entry) return swapped(unread(entry.error()));
     if (const auto now = latest(next.hostname, *entry); !now || *now != last) return swapped(overtaken);
-    leases_.swap(key, entry->revision, encode(next), lifetime_.guard(swapped));
+    leases_.swap_if(conditions, key, entry->revision, encode(next), lifetime_.guard(swapped));
   }));
 }
 

@@ -44,9 +44,11 @@ class Hostnames {
   // Once it succeeds, the copy has every change that was confirmed before the call.
   void refresh(Callback<> done);
   void read(const std::string& hostname, Callback<std::optional<Exposure>> done);
-  // Writes `next` if the hostname's record is still `last`, which `read` gave. Errc::busy if it is not.
+  // Writes `next` if the hostname's record is still `last`, which `read` gave, and the `conditions` hold.
+  // Errc::busy if not.
   // Gives the record as it was written. Its VM must be told as well: see host/hostname_keeper.h.
-  void replace(const std::optional<Exposure>& last, Exposure next, Callback<Exposure> done);
+  void replace(const std::optional<Exposure>& last, Exposure next, Callback<Exposure> done,
+               std::vector<Entry> conditions = {});
   void learn(const std::string& text);  // A record that came by another way, if it is later than the copy's.
   static std::string key_of(const std::string& hostname);  // In the lease store.
 

@@ -51,11 +51,12 @@ void tell_vm(const Services& services, const Exposure& exposure, Callback<> done
 }
 
 void change_hostname(const Services& services, const std::optional<Exposure>& last, const Exposure& next,
-                     Callback<> done) {
+                     std::vector<Entry> conditions, Callback<> done) {
   // No host has an older record that leads there, and a new VM may take long to commit anything.
   const bool is_new_to_vm = !last || last->vm_id != next.vm_id;
   services.hostnames.replace(
-      last, next, [&services, is_new_to_vm, done = std::move(done)](const Result<Exposure>& stored) {
+      last, next,
+      [&services, is_new_to_vm, done = std::move(done)](const Result<Exposure>& stored) {
         if (!stored) return done(pass_on(stored));
         if (is_new_to_vm) {
           tell_vm(services, *stored, [](const Result<>&) {});
@@ -71,7 +72,8 @@ void change_hostname(const Services& services, const std::optional<Exposure>& la
                       "lease store may go by the old settings. Repeat the command once that VM has a primary",
                       hostname, vm, told.error().message));
                 });
-      });
+      },
+      std::move(conditions));
 }
 
 void HostnameKeeper::tell_own_vms() {

@@ -13,7 +13,7 @@ void tell_vm(const Services& services, const gateway::Exposure& exposure, Callba
 
 // Writes the lease store and then the VM. `last` is what Hostnames::read gave.
 void change_hostname(const Services& services, const std::optional<gateway::Exposure>& last,
-                     const gateway::Exposure& next, Callback<> done);
+                     const gateway::Exposure& next, std::vector<Entry> conditions, Callback<> done);
 
 class HostnameKeeper {
  public:

@@ -41,9 +41,10 @@ struct NewVm {
   std::string prefer_site;
   Duration start_within = kDefaultStartWithin;
   Bytes executable;
-  std::string delete_mark;   // The name's, as the create first read it (records/names.h).
-  uint32_t concurrency = 0;  // 0 for the default.
-  network::Rules network;    // With no address: that needs the VM's id (control/addresses.h).
+  std::string delete_mark;        // The name's, as the create first read it (records/names.h).
+  std::vector<Entry> conditions;  // As in Node::change_goal.
+  uint32_t concurrency = 0;       // 0 for the default.
+  network::Rules network;         // With no address: that needs the VM's id (control/addresses.h).
   bool stopped = false;
 
   // Makes `recorded`: the image, and then the changes that record the program. Node::create sees to this, but
@@ -79,12 +80,13 @@ class Node {
   // Swaps in the goal that `change` gives, and tells the VM's hosts. `change` runs again after a conflict.
   // An unchanged goal writes nothing and only tells them, which is how to repeat a lost announcement.
   // With `fences` it is written all the same, so that no earlier change that timed out can land after it.
+  // It fails as busy unless the `conditions` hold in the swap itself (LeaseStore::swap_if). There may be one.
   void change_goal(const std::string& name, std::function<Result<Goal>(const VmRecord&)> change,
-                   Callback<VmRecord> done, bool fences = false);
+                   Callback<VmRecord> done, bool fences = false, std::vector<Entry> conditions = {});
   // On the holder: change_goal for a delete, once the VM is at rest with no output pending
   // (holder/deletion.h).
   void delete_settled(const std::string& name, std::function<Result<Goal>(const VmRecord&)> change,
-                      Callback<VmRecord> done);
+                      Callback<VmRecord> done, std::vector<Entry> conditions = {});
   // Reports from those of `hosts` that answer within `wait`. With `when_held`, a host answers only once it
   // holds still for a rebuild.
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
@@ -164,7 +166,8 @@ class Node {
   void resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done);
   void give_up_call(const std::string& name, CallId id, Callback<GivenUp> done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.
-  void grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done);
+  void grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done,
+            std::vector<Entry> conditions = {});
   Result<ImageSizes> guest_sizes(VmId vm) const;
   // Nothing if the VM has not recorded it. It may not be committed yet.
   Result<std::optional<Program>> program(VmId vm) const;

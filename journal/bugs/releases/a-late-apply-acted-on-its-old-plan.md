@@ -8,7 +8,7 @@
 
 **Fix.** Each command that changes anything holds a record to its end, with all of its VMs. Its requests name the record's driver in a header, and a host makes a change only if that record still has the VM. A later command takes its own VMs out of earlier records before it plans. The prune looks at each VM again, and the delete is conditional on the labels that it saw.
 
-**Cost.** Two reads of etcd for each change. Of two commands for the same VMs, the earlier exits with 5. The host's check comes before the change and not in one swap with it, so a change that is already in a host's hands can still land. Hosts of 0.5.0 ignore the header.
+**Cost.** Two reads of etcd for each change. Of two commands for the same VMs, the earlier exits with 5. The host's check at first came [before the change, and not in one swap with it](an-overtaken-apply-landed-one-change.md). Hosts of 0.5.0 ignore the header.
 
 **Wrong guesses.** The VM's own fence cannot cover a create, since there is no VM yet.
 

@@ -79,13 +79,15 @@ void LeaseClient::swap_and_read(std::vector<Entry> conditions, std::string key, 
                                 std::optional<std::string> value, const std::vector<std::string>& keys,
                                 Callback<Swapped> done) {
   // As etcd has it.
-  KEEL_ASSERT(conditions.size() <= 2 && std::ranges::count(conditions, std::string(), &Entry::key) == 0);
+  KEEL_ASSERT(conditions.size() <= 3 && std::ranges::count(conditions, std::string(), &Entry::key) == 0);
   Entry write{key, value.value_or("")};
   attempt<Swapped>(
       {[&store = store_, conditions = std::move(conditions), key = std::move(key), expected,
         value = std::move(value), keys] {
-         const bool holds = std::ranges::all_of(
-             conditions, [&](const Entry& other) { return store.get(other.key).value == other.value; });
+         const bool holds = std::ranges::all_of(conditions, [&](const Entry& other) {
+           const Entry now = store.get(other.key);
+           return other.value.empty() ? now.revision == other.revision : now.value == other.value;
+         });
          Swapped swapped = holds ? store.swap(key, expected, value) : Swapped{false, store.get(key)};
          for (const std::string& other : keys) swapped.read.push_back(store.get(other));
          return swapped;

@@ -3,6 +3,7 @@
 #include "client/errors.h"
 #include "host/api/forward.h"
 #include "host/api/hostname_routes.h"
+#include "host/api/rollout_fence.h"
 #include "host/api/vm_view.h"
 #include "host/backups.h"
 #include "protocol/holder/deletion.h"
@@ -28,7 +29,8 @@ Callback<VmRecord> tidy_up_and_reply(const Services& services, const Exchange& e
 
 void delete_at_once(const Services& services, const Exchange& exchange, const Change& change) {
   services.node.change_goal(exchange.names().vm, if_wanted(exchange, change),
-                            tidy_up_and_reply(services, exchange), /*fences=*/true);
+                            tidy_up_and_reply(services, exchange), /*fences=*/true,
+                            rollout_conditions(exchange));
 }
 
 // A delete ends the holder that is to answer it. If that leaves it in doubt, the lease store can say.
@@ -48,7 +50,8 @@ void settle_doubt_by_record(const Services& services, const Exchange& original, 
 void delete_on_holder(const Services& services, const Exchange& original, const Change& change) {
   on_holder(services, original, [&services, change](const Exchange& exchange) {
     services.node.delete_settled(exchange.names().vm, if_wanted(exchange, change),
-                                 while_holding(services, tidy_up_and_reply(services, exchange)));
+                                 while_holding(services, tidy_up_and_reply(services, exchange)),
+                                 rollout_conditions(exchange));
   });
 }
 

@@ -1,5 +1,6 @@
 #include "host/api/forward.h"
 
+#include "client/client.h"
 #include "client/errors.h"
 #include "host/api/routes.h"
 
@@ -22,8 +23,10 @@ HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeou
                 .headers = {{kForwardedHeader, self.value}},
                 .timeout = timeout,
                 .on_new_connection = request.method != "GET"};
-  if (const auto mark = request.headers.find(kDeleteMarkHeader); mark != request.headers.end())
-    call.headers.insert(*mark);
+  for (const char* name : {kDeleteMarkHeader, kRolloutHeader}) {
+    if (const auto header = request.headers.find(name); header != request.headers.end())
+      call.headers.insert(*header);
+  }
   for (const std::string& part : request.path) call.target += "/" + url_escape(part);
   char separator = '?';
   for (const auto& [name, value] : request.query) {

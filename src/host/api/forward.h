@@ -7,7 +7,7 @@
 
 namespace keel::host {
 
-// On a create, and the only header that is forwarded with a request: see protocol/records/names.h.
+// On a create: see protocol/records/names.h. Only this and kRolloutHeader are forwarded with a request.
 inline constexpr const char* kDeleteMarkHeader = "keel-delete-mark";
 
 // A request that has lain unread for this long may have been repeated at another host meanwhile.

@@ -2,6 +2,7 @@
 
 #include "gateway/hostnames.h"
 #include "host/api/forward.h"
+#include "host/api/rollout_fence.h"
 #include "host/hostname_keeper.h"
 #include "protocol/wire/reasons.h"
 
@@ -86,7 +87,7 @@ void read_last(const Services& services, const Exchange& exchange, const std::st
 void store(const Services& services, const Exchange& exchange, const Last& last, const Exposure& next) {
   if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
   const bool spreads = last && last->exposed && (!next.exposed || next.terms != last->terms);
-  change_hostname(services, last, next, exchange.then([=, &services] {
+  change_hostname(services, last, next, rollout_conditions(exchange), exchange.then([=, &services] {
     run_after(services.core, spreads ? kTimeToSpread : Duration{},
               [=] { exchange.reply(exposure_json(next)); });
   }));

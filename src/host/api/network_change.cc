@@ -2,6 +2,7 @@
 
 #include "control/addresses.h"
 #include "host/api/levels.h"
+#include "host/api/rollout_fence.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
@@ -96,7 +97,7 @@ void change_network(const Services& services, const Exchange& exchange, const Ne
         return goal;
       });
     };
-    services.node.change_goal(name, goal_for, done, /*fences=*/true);
+    services.node.change_goal(name, goal_for, done, /*fences=*/true, rollout_conditions(exchange));
   };
   if (!change.wants_address || vm.goal.network.address != 0) return record(0);
   Addresses(services.node, services.resolver).give(vm.id, change.address, record);

@@ -10,6 +10,7 @@
 #include "host/api/levels.h"
 #include "host/api/network_change.h"
 #include "host/api/program_json.h"
+#include "host/api/rollout_fence.h"
 #include "host/api/routes.h"
 #include "host/api/size_routes.h"
 #include "host/api/views.h"
@@ -188,11 +189,13 @@ class Creation : public std::enable_shared_from_this<Creation> {
                       }));
   }
 
-  // The record's swap has the same condition. This spares the work, and gives the reason.
+  // The record's swap has the same conditions. This spares the work, and gives the reason.
   void create_here() {
     names::read_delete_mark(services_.leases, vm_.name,
                             exchange_.then([this, self = shared_from_this()](const std::string& mark) {
-                              if (mark == vm_.delete_mark) return store_and_record();
+                              if (mark == vm_.delete_mark)
+                                return check_rollout(services_, exchange_,
+                                                     [this, self] { store_and_record(); });
                               exchange_.refuse(fail(Errc::conflict, reason::kDeletedMeanwhile,
                                                     "{} was deleted while it was being created", vm_.name));
                             }));
@@ -201,9 +204,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
   void store_and_record() {
     if (const Result<> wanted = exchange_.still_wanted(); !wanted) return exchange_.refuse(wanted.error());
     if (was_deleted()) return refuse_repeat();
+    vm_.conditions = rollout_conditions(exchange_);
     services_.node.create(vm_, [this, self = shared_from_this()](const Result<VmRecord>& record) {
       if (record) return finish(*record, 201);
-      // The name's tombstone or its delete mark has changed.
+      // The name's tombstone or a condition has changed.
       if (record.error().code == Errc::busy && --tries_ > 0) return create_here();
       if (record.error().code != Errc::conflict) return exchange_.refuse(record.error());
       // Another attempt of the same request may have won the name.

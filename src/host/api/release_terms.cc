@@ -65,7 +65,7 @@ void tighten_each(const Services& services, std::vector<Exposure> left, const st
     next.longest_lifetime_s = std::max(next.longest_lifetime_s, next.terms.key_lifetime_s);
     changed.push_back(last.hostname);
     left.pop_back();
-    return change_hostname(services, last, next, [=, &services](const Result<>& stored) {
+    return change_hostname(services, last, next, {}, [=, &services](const Result<>& stored) {
       stored ? tighten_each(services, left, groups, changed, done) : done(pass_on(stored));
     });
   }

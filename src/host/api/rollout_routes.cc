@@ -1,6 +1,8 @@
 // The records of unfinished rollouts, and each VM's mark. `keel apply` gives them their meaning.
 #include "client/client.h"
+#include "client/errors.h"
 #include "host/api/forward.h"
+#include "host/api/rollout_fence.h"
 #include "host/api/routes.h"
 #include "protocol/limits.h"
 #include "protocol/records/life_record.h"
@@ -12,6 +14,8 @@ namespace {
 // They share a key, so that one swap decides which of two overlapping rollouts begins.
 constexpr const char* kRolloutsKey = "/keel/rollouts";
 constexpr int kFormat = 1;
+// Notes their revision on a request, and so on each of its copies, once that is checked.
+constexpr const char* kCheckedHeader = "keel-rollout-checked";
 
 void with_era(const Services& services, const Exchange& exchange, const std::function<void(uint64_t)>& next) {
   services.leases.get(kSealKey,
@@ -106,24 +110,64 @@ void mark(const Services& services, const Exchange& original) {
   });
 }
 
+// A restart and a mark have a revision, which the VM itself checks.
+bool needs_check(const Exchange& exchange) {
+  return exchange.request().headers.contains(kRolloutHeader) && !exchange.names().vm.empty() &&
+         !exchange.parameter("rollout") && !exchange.parameter("revision");
+}
+
+// A swap whose condition has failed gives `busy`. Then the command has been overtaken, or should try again.
+void explain_failed_condition(const Services& services, const Exchange& original) {
+  original.review_answer([&services, driver = original.request().headers.at(kRolloutHeader),
+                          as_of = original.request().headers.at(kCheckedHeader),
+                          names = original.names()](HttpResponse answer, const HttpRespond& send) {
+    const Result<HttpResponse> checked = check_response(answer);
+    if (checked || checked.error().code != Errc::busy) return send(std::move(answer));
+    const Exchange exchange({.headers = {{kRolloutHeader, driver}}}, names, send);
+    services.on_core([=, &services] {
+      check_rollout(services, exchange, [=] {
+        if (exchange.request().headers.at(kCheckedHeader) == as_of) return exchange.respond(answer);
+        exchange.refuse(fail(Errc::unavailable, "the rollouts have changed meanwhile; try again"));
+      });
+    });
+  });
+}
+
 }  // namespace
+
+void check_rollout(const Services& services, const Exchange& exchange, const std::function<void()>& next) {
+  if (!needs_check(exchange)) return next();
+  const auto decide = [&services, exchange, next,
+                       driver = exchange.request().headers.at(kRolloutHeader)](const Json& all) {
+    const auto is_its_own = [&](const Json& record) {
+      return lets_change(record, driver, exchange.names().vm);
+    };
+    if (std::ranges::none_of(all.at("rollouts"), is_its_own)) {
+      return exchange.refuse(fail(Errc::conflict, reason::kOvertaken,
+                                  "another `keel apply` has taken over {}", exchange.names().vm));
+    }
+    services.on_core([exchange, next, as_of = to_text(all.at("as_of"))] {
+      exchange.request().headers[kCheckedHeader] = as_of;
+      next();
+    });
+  };
+  with_rollouts(services, exchange, decide);
+}
+
+std::vector<Entry> rollout_conditions(const Exchange& exchange) {
+  if (!needs_check(exchange)) return {};
+  return {{.key = kRolloutsKey, .revision = std::stoll(exchange.request().headers.at(kCheckedHeader))}};
+}
 
 void fence_rollouts(Router& router, const Services& services) {
   router.set_condition([&services](const Exchange& exchange, const auto& handle) {
-    const HttpFields& headers = exchange.request().headers;
-    const auto given = headers.find(kRolloutHeader);
-    // A restart and a mark have a revision, which the VM itself checks.
-    if (given == headers.end() || exchange.names().vm.empty() || exchange.parameter("rollout") ||
-        exchange.parameter("revision"))
-      return handle(exchange);
-    const auto decide = [exchange, handle, driver = given->second](const Json& all) {
-      for (const Json& record : all.at("rollouts")) {
-        if (lets_change(record, driver, exchange.names().vm)) return handle(exchange);
-      }
-      exchange.refuse(fail(Errc::conflict, reason::kOvertaken, "another `keel apply` has taken over {}",
-                           exchange.names().vm));
-    };
-    services.on_core([=, &services] { with_rollouts(services, exchange, decide); });
+    if (!needs_check(exchange)) return handle(exchange);
+    services.on_core([=, &services] {
+      check_rollout(services, exchange, [=, &services] {
+        explain_failed_condition(services, exchange);
+        services.on_worker([=] { handle(exchange); });
+      });
+    });
   });
 }
 

@@ -4,6 +4,7 @@
 #include "base/growth.h"
 #include "host/api/environment.h"
 #include "host/api/forward.h"
+#include "host/api/rollout_fence.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "protocol/limits.h"
@@ -57,10 +58,12 @@ void grow(const Services& services, const Exchange& original) {
           if (!possible) return exchange.refuse(possible.error());
           const auto reply =
               exchange.then([exchange](const VmRecord& grown) { exchange.reply(record_json(grown)); });
-          services.control.place(growth_of(record, *sizes), exchange.then([&services, record, sizes = *sizes,
-                                                                           reply](const Placement&) {
-            services.node.grow(record, sizes, while_holding<VmRecord>(services, reply));
-          }));
+          services.control.place(
+              growth_of(record, *sizes),
+              exchange.then([&services, exchange, record, sizes = *sizes, reply](const Placement&) {
+                services.node.grow(record, sizes, while_holding<VmRecord>(services, reply),
+                                   rollout_conditions(exchange));
+              }));
         }));
   });
 }

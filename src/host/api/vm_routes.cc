@@ -5,6 +5,7 @@
 #include "host/api/forward.h"
 #include "host/api/labels.h"
 #include "host/api/overview.h"
+#include "host/api/rollout_fence.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
 #include "protocol/records/names.h"
@@ -23,7 +24,8 @@ void change_goal(const Services& services, const Exchange& exchange,
   const auto if_wanted = [exchange, change = std::move(change)](const VmRecord& record) {
     return exchange.still_wanted().and_then([&] { return change(record); });
   };
-  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange), /*fences=*/true);
+  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange), /*fences=*/true,
+                            rollout_conditions(exchange));
 }
 
 void list(const Services& services, const Exchange& exchange) {
@@ -105,7 +107,8 @@ void prefer_site(const Services& services, const Exchange& exchange) {
   const std::optional<std::string> site = exchange.parameter("site");
   if (!site) return exchange.refuse(fail(Errc::invalid, "the parameter site is missing"));
   check_preferred_site(services, *site, exchange.then([&services, exchange, site = *site] {
-    services.control.prefer_site(exchange.names().vm, site, reply_with_record(exchange), exchange.wanted());
+    services.control.prefer_site(exchange.names().vm, site, reply_with_record(exchange), exchange.wanted(),
+                                 rollout_conditions(exchange));
   }));
 }
 

@@ -17,12 +17,13 @@ class Deletion {
  public:
   using Change = std::function<Result<Goal>(const VmRecord&)>;
   // As Node::change_goal, with `fences`.
-  using ChangeGoal = std::function<void(Change, Callback<VmRecord>)>;
+  using ChangeGoal = std::function<void(Change, std::vector<Entry> conditions, Callback<VmRecord>)>;
 
   // `should_run` says whether the guest would run but for this.
   Deletion(const Means& means, ChangeGoal change_goal, std::function<bool()> should_run);
 
-  void add(Change change, Callback<VmRecord> done);  // `change` gives the deleted goal, or else refuses.
+  // `change` gives the deleted goal, or else refuses.
+  void add(Change change, std::vector<Entry> conditions, Callback<VmRecord> done);
   void advance(bool handing_over);
   bool stops_guest() const { return stage_ != Stage::finishing && !is_over(); }
   bool awaits_store() const { return stage_ == Stage::deleting || stage_ == Stage::undoing; }
@@ -39,6 +40,7 @@ class Deletion {
   };
   struct Request {
     Change change;
+    std::vector<Entry> conditions;
     Callback<VmRecord> done;
   };
 

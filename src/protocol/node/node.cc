@@ -32,8 +32,8 @@ Result<Goal> checked(const Goal& goal) {
   return goal;
 }
 
-void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& change, bool fences, int tries,
-               const Callback<VmRecord>& done) {
+void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& change, bool fences,
+               const std::vector<Entry>& conditions, int tries, const Callback<VmRecord>& done) {
   if (seen.goal.deleted) {
     directory.announce(seen, seen);
     return done(fail(Errc::not_found, "there is no VM named {}", seen.name));
@@ -53,19 +53,20 @@ void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& cha
   if (tries == 0) return done(fail(Errc::busy, "the record of {} keeps changing; try again", seen.name));
   VmRecord next = seen;
   next.goal = *goal;
-  directory.swap(next, [&directory, seen, next, change, fences, tries, done](const Result<VmRecord>& now) {
+  const auto swapped = [=, &directory](const Result<VmRecord>& now) {
     if (!now) return done(now);
     // A move to the holder is no change of the goal, and means something else under another holder.
     if (now->id != next.id || now->goal != next.goal ||
         (next.goal == seen.goal && now->holder != next.holder))
-      return swap_goal(directory, *now, change, fences, tries - 1, done);
+      return swap_goal(directory, *now, change, fences, conditions, tries - 1, done);
     directory.announce(seen, *now);
     done(now);
-  });
+  };
+  directory.swap(next, swapped, conditions);
 }
 
-void swap_sizes(Directory& directory, const VmRecord& seen, VmId vm, ImageSizes sizes, int tries,
-                const Callback<VmRecord>& done) {
+void swap_sizes(Directory& directory, const VmRecord& seen, VmId vm, ImageSizes sizes,
+                const std::vector<Entry>& conditions, int tries, const Callback<VmRecord>& done) {
   if (seen.id != vm || seen.goal.deleted) return done(fail(Errc::not_found, "{} was deleted", seen.name));
   if (holds(seen.sizes, sizes)) {
     directory.announce(seen, seen);
@@ -74,9 +75,10 @@ void swap_sizes(Directory& directory, const VmRecord& seen, VmId vm, ImageSizes 
   if (tries == 0) return done(fail(Errc::busy, "the record of {} keeps changing; try again", seen.name));
   VmRecord next = seen;
   next.sizes = larger_of(seen.sizes, sizes);
-  directory.swap(next, [&directory, vm, sizes, tries, done](const Result<VmRecord>& now) {
-    now ? swap_sizes(directory, *now, vm, sizes, tries - 1, done) : done(now);
-  });
+  const auto swapped = [=, &directory](const Result<VmRecord>& now) {
+    now ? swap_sizes(directory, *now, vm, sizes, conditions, tries - 1, done) : done(now);
+  };
+  directory.swap(next, swapped, conditions);
 }
 
 }  // namespace
@@ -108,20 +110,23 @@ void Node::read_record(const std::string& name, Callback<VmRecord> done) {
   });
 }
 
-void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRecord> done, bool fences) {
+void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRecord> done, bool fences,
+                       std::vector<Entry> conditions) {
   Directory& directory = parts_->context.directory;
-  directory.read(name, [&directory, fences, change = std::move(change),
+  directory.read(name, [&directory, fences, change = std::move(change), conditions = std::move(conditions),
                         done = std::move(done)](const Result<VmRecord>& seen) {
-    seen ? swap_goal(directory, *seen, change, fences, kGoalTries, done) : done(seen);
+    seen ? swap_goal(directory, *seen, change, fences, conditions, kGoalTries, done) : done(seen);
   });
 }
 
-void Node::delete_settled(const std::string& name, GoalChange change, Callback<VmRecord> done) {
-  const auto fencing = [this, name](GoalChange any, Callback<VmRecord> changed) {
-    change_goal(name, std::move(any), std::move(changed), /*fences=*/true);
+void Node::delete_settled(const std::string& name, GoalChange change, Callback<VmRecord> done,
+                          std::vector<Entry> conditions) {
+  const auto fencing = [this, name](GoalChange any, std::vector<Entry> its_conditions,
+                                    Callback<VmRecord> changed) {
+    change_goal(name, std::move(any), std::move(changed), /*fences=*/true, std::move(its_conditions));
   };
   pass_to(if_leased(parts_->primary(name)), done, [&](Primary& primary) {
-    primary.lifecycle().deletion(fencing).add(std::move(change), std::move(done));
+    primary.lifecycle().deletion(fencing).add(std::move(change), std::move(conditions), std::move(done));
   });
 }
 
@@ -259,9 +264,11 @@ void Node::trace(const Submission& submission, Callback<Fate> done) {
           [&](Primary& primary) { primary.reception().trace(submission, std::move(done)); });
 }
 
-void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
-  const auto swap = [this, seen, sizes, done = std::move(done)](const Result<>& pinned) {
-    pinned ? swap_sizes(parts_->context.directory, seen, seen.id, sizes, kGoalTries, done)
+void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done,
+                std::vector<Entry> conditions) {
+  const auto swap = [this, seen, sizes, conditions = std::move(conditions),
+                     done = std::move(done)](const Result<>& pinned) {
+    pinned ? swap_sizes(parts_->context.directory, seen, seen.id, sizes, conditions, kGoalTries, done)
            : done(pass_on(pinned));
   };
   pass_to(if_leased(parts_->primary(seen.id)), swap, [&](Primary& primary) { primary.pin_sizes(swap); });

@@ -140,10 +140,10 @@ void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool na
       .name_reused = name_reused};
   NewVm loaded = vm;
   loaded.record_program();
+  loaded.conditions.push_back(names::while_delete_mark_is(vm.name, vm.delete_mark));
   creating_[record.id] = done;
   add_vm(record).create(record, {vm.import_after ? awaiting_import() : loaded.recorded, vm.disk},
-                        names::while_delete_mark_is(vm.name, vm.delete_mark),
-                        [this, done, id = record.id](const Result<VmRecord>& created) {
+                        loaded.conditions, [this, done, id = record.id](const Result<VmRecord>& created) {
                           creating_.erase(id);
                           if (created) call_witnesses(context, *created);
                           done(created);

@@ -21,7 +21,7 @@ class Vm {
         on_primary_(std::move(on_primary)) {}
 
   // Stores the program, and only then the record, so that a record never lacks its VM.
-  void create(VmRecord record, Replica::Seed seed, Entry condition, Callback<VmRecord> done);
+  void create(VmRecord record, Replica::Seed seed, std::vector<Entry> conditions, Callback<VmRecord> done);
 
   // Makes this replica the only member. `seen` is the record that the operator's decision was about.
   void force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck = false);
@@ -115,7 +115,7 @@ class Vm {
   void check_disagreement(const VmRecord& record, const std::string& outlet);
   void ask_in_turn(const VmRecord& record, OutletNames outlets);
   void tend_offer();
-  void publish(const VmRecord& record, const Entry& condition, Time give_up_at,
+  void publish(const VmRecord& record, const std::vector<Entry>& conditions, Time give_up_at,
                const Callback<VmRecord>& done);
   void bury(VmRecord record);
   void claim(const VmRecord& seen, Generation released, Reason why);

@@ -38,21 +38,22 @@ bool is_sole_survivor(const Group& group, const HostId& self) {
 
 }  // namespace
 
-void Vm::create(VmRecord record, Replica::Seed seed, Entry condition, Callback<VmRecord> done) {
+void Vm::create(VmRecord record, Replica::Seed seed, std::vector<Entry> conditions, Callback<VmRecord> done) {
   swapping_ = true;
   record.members = {{context_.self(), replica_.id()}};
   replica_.seed(record.generation, std::move(seed),
-                [this, record, condition = std::move(condition), done = std::move(done)] {
-                  publish(record, condition, context_.now() + kCreatePatience, done);
+                [this, record, conditions = std::move(conditions), done = std::move(done)] {
+                  publish(record, conditions, context_.now() + kCreatePatience, done);
                 });
 }
 
-void Vm::publish(const VmRecord& record, const Entry& condition, Time give_up_at,
+void Vm::publish(const VmRecord& record, const std::vector<Entry>& conditions, Time give_up_at,
                  const Callback<VmRecord>& done) {
-  const auto swapped = [this, record, condition, give_up_at, done](const Result<VmRecord>& now) {
-    // The tombstone that it was to replace has been swept, or a delete has come. The next try learns which.
+  const auto swapped = [this, record, conditions, give_up_at, done](const Result<VmRecord>& now) {
+    // The tombstone that it was to replace has been swept, or a condition has failed. The next try learns
+    // which.
     const bool missing = !now && now.error().code == Errc::not_found;
-    if (!now && !missing && context_.now() < give_up_at) return publish(record, condition, give_up_at, done);
+    if (!now && !missing && context_.now() < give_up_at) return publish(record, conditions, give_up_at, done);
     swapping_ = false;
     if (!now && !missing) return done(now);
     if (missing || (now->id != record.id && now->goal.deleted)) {
@@ -62,7 +63,7 @@ void Vm::publish(const VmRecord& record, const Entry& condition, Time give_up_at
     if (now->generation == record.generation && !unwanted()) hold(*now, {}, Reason::create);
     done(now);
   };
-  context_.directory.swap(record, life_.guard(swapped), {condition});
+  context_.directory.swap(record, life_.guard(swapped), conditions);
 }
 
 // Ends a creation that cannot finish.

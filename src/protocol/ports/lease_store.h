@@ -36,8 +36,8 @@ class LeaseStore {
   void swap(std::string key, Revision expected, std::optional<std::string> value, Callback<Swapped> done) {
     swap_if({}, std::move(key), expected, std::move(value), std::move(done));
   }
-  // The same, and only while other keys have the `conditions`' values, of which there may be two. An empty
-  // value stands for a missing key.
+  // The same, and only while other keys have the `conditions`' values, of which there may be three. An empty
+  // value stands for any that has the condition's revision, and so with 0 for a missing key.
   virtual void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                        std::optional<std::string> value, Callback<Swapped> done) = 0;
   // The same, and in the same step, just after it, reads `keys`. A store that cannot gives none of them.

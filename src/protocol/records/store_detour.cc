@@ -66,7 +66,7 @@ void StoreDetour::relay(const HostId& host, StoreCall call, Callback<Swapped> do
 
 // The caller checks the seal against its own etcd cluster, so no other may answer it.
 void StoreDetour::on(const HostId& from, const StoreCall& call) {
-  if (call.cluster != cluster() || call.conditions.size() > 2) return;
+  if (call.cluster != cluster() || call.conditions.size() > 3) return;
   const Callback<Swapped> answer = lifetime_.guard(
       [this, from, number = call.number, wanted = call.cluster](const Result<Swapped>& result) {
         if (result && wanted == cluster())
