@@ -13,7 +13,6 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.connections import RoutedNetwork, ip, tunnel
-from open_bugs import open_bug
 from test_files import PYTHON, console, python_root, write
 from test_owed_swaps import owed
 from test_restart import REFUSED, keel
@@ -350,11 +349,11 @@ def test_a_host_that_can_pass_no_packet_is_not_ready(cluster, routed):
     wait_for(lambda: ready_hosts() == set(rest), "two hosts to say so")
 
 
-@open_bug("a tester's rollout failed, and its old release had no tunnel left", race=True)
 def test_a_tunnel_outlives_a_rule_that_a_failed_rollout_takes_away_for_a_moment(cluster, bank, tmp_path):
     with create_payer(cluster, tmp_path, "tunnel", READER) as way:
         with bank.accept()[0] as connection:
             cluster.keel("vm", "set", "till", "--connect", "other.example:9000")
             read_to_end(connection)
         cluster.keel("vm", "set", "till", "--connect", "{}:{}".format(*BANK))
-        assert way.process.poll() is None
+        with bank.accept()[0] as connection:
+            assert connection.recv(99) and way.process.poll() is None

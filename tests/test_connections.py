@@ -110,6 +110,10 @@ def test_only_operators_and_the_holders_that_a_rule_names_may_open_a_tunnel(clus
         assert failure.code == 3
         return failure.message
 
+    def answers(port):
+        with suppress(ConnectionError):
+            return ping(port) == b"+PONG\r\n"
+
     assert "no rule --listen 6379:from=client:other" in refused("other", "cache", 6379)
     assert "no rule --listen 6380" in refused("branch", "cache", 6380)
     assert "does not name the VM" in refused("far", "cache", 6379)
@@ -131,6 +135,10 @@ def test_only_operators_and_the_holders_that_a_rule_names_may_open_a_tunnel(clus
             assert cluster.keel("vm", "set", "cache", listen="none")["network"] is None
             with pytest.raises(ConnectionResetError):
                 connection.recv(99)
+        assert not answers(operators.ports[6379])
+        cluster.keel("vm", "set", "cache", listen=6379)
+        wait_for(lambda: answers(operators.ports[6379]), "the tunnel to go on")
+        cluster.keel("vm", "delete", "cache", accept_loss=True)
         assert operators.process.wait(30) == 3
 
 

@@ -57,7 +57,8 @@ class Relays {
  public:
   using OnEnd = std::function<void(const Error&)>;
 
-  Relays(const Cli& cli, const Profile& profile, Tls tls) : cli_(cli), tls_(std::move(tls)) {
+  Relays(const Cli& cli, const Profile& profile, Tls tls, bool awaits_rules)
+      : cli_(cli), tls_(std::move(tls)), awaits_rules_(awaits_rules) {
     for (const auto& [name, address] : profile.hosts) hosts_.push_back(address);
   }
 
@@ -75,7 +76,9 @@ class Relays {
   // It does nothing while one with this key runs. `on_end` is called on the relays' thread.
   void run(const std::string& key, const std::string& vm, const std::vector<tunnel::Forward>& forwards,
            const std::vector<tunnel::Reverse>& reverses, const OnEnd& on_end) {
-    Relay::Options options{.tunnel = {tls_, hosts_, vm}, .forwards = forwards, .reverses = reverses};
+    Relay::Options options{.tunnel = {.tls = tls_, .hosts = hosts_, .vm = vm, .awaits_rules = awaits_rules_},
+                           .forwards = forwards,
+                           .reverses = reverses};
     options.on_ready = [=, this](const std::vector<Address>& listening) {
       say_ready(vm, forwards, listening, reverses);
     };
@@ -109,6 +112,7 @@ class Relays {
 
   const Cli& cli_;
   const Tls tls_;
+  const bool awaits_rules_;
   std::vector<Address> hosts_;
   IoThread thread_{"keel-tunnel"};
   std::map<std::string, std::shared_ptr<Relay>> running_;
@@ -166,7 +170,8 @@ Result<> connect(const Cli& cli, ApiClient& api, const Options& options) {
   reserve_descriptors(kExpectedConnections);
   interrupted();
   std::signal(SIGPIPE, SIG_IGN);
-  Relays relays(cli, *profile, api.tls());
+  Relays relays(cli, *profile, api.tls(),
+                /*awaits_rules=*/!options.all);  // `serve_all` looks for them itself.
   return options.all ? serve_all(relays, api, *reverses)
                      : serve_one(relays, options.vm, *forwards, *reverses);
 }

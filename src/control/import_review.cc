@@ -308,7 +308,7 @@ class Review : public std::enable_shared_from_this<Review> {
                           name(), original.name, original.holder));
       }
       done_(fail(
-          Errc::conflict, reason::kCannotFence,
+          Errc::conflict, reason::kOriginalUnaware,
           "{} is held: {} may be cut off, and still confirm work for its original {}. Bring them back, or "
           "switch them off and run `keel host lost`. Then repeat this",
           name(), fmt::join(unaware->hosts, ","), original.name));

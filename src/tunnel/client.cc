@@ -4,6 +4,7 @@
 
 #include "client/audit_header.h"
 #include "client/errors.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::tunnel {
 namespace {
@@ -114,6 +115,7 @@ void Client::welcome(const Result<Welcome>& welcome) {
   phase_ = Phase::open;
   channel_->set_patience(kPatience + 2 * (steady_now() - greeted_at_));
   refusers_.clear();
+  is_barred_ = false;
   timer_.cancel();
   first_deadline_.cancel();
   hooks_.on_open(options_.hosts[host_], *welcome);
@@ -129,9 +131,19 @@ void Client::failed(size_t host, Error error) {
   }
   if (is_refusal(error) || refusers_.empty()) last_error_ = error;
   if (is_refusal(error)) refusers_.insert(host);
-  if (refusers_.size() > options_.hosts.size() / 2) return end(error);
+  if (refusers_.size() > options_.hosts.size() / 2)
+    return hello_.is_old && options_.awaits_rules && error.is(reason::kNoRule) ? await_rule(error)
+                                                                               : end(error);
   dial();
   if (was_open) hooks_.on_lost(options_.hosts[host], error);
+}
+
+void Client::await_rule(const Error& error) {
+  phase_ = Phase::dialling;
+  dials_.clear();
+  refusers_.clear();
+  timer_.after(kBetweenRefusals, [this] { dial(); });
+  if (!std::exchange(is_barred_, true)) hooks_.on_barred(error);
 }
 
 void Client::hang_up() {

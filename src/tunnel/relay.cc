@@ -50,6 +50,7 @@ class StackRelay final : public Relay, tcp::Listener {
                      [this](const Address& host, const Error& why) {
                        options_.on_notice(fmt::format("lost {}: {}", host, why.message));
                      },
+                 .on_barred = std::bind_front(&StackRelay::barred, this),
                  .on_end = std::bind_front(&StackRelay::end, this),
                  .on_packets = std::bind_front(&StackRelay::receive, this),
                  .on_resume = std::bind_front(&StackRelay::resume, this),
@@ -84,6 +85,11 @@ class StackRelay final : public Relay, tcp::Listener {
     resume();
   }
 
+  void barred(const Error& why) {
+    reset_connections();
+    options_.on_notice(fmt::format("{}. Waiting for it to return", why.message));
+  }
+
   void listen() {
     std::vector<Address> addresses;
     for (const Forward& forward : options_.forwards) {
@@ -97,6 +103,7 @@ class StackRelay final : public Relay, tcp::Listener {
   }
 
   void dial_guest(std::unique_ptr<Socket> socket, uint16_t port) {
+    if (client_.is_barred()) return reset_when_closed(*socket);
     Splice& splice = add_splice(std::move(socket));
     const auto connection =
         stack_.connect({{welcome_->source, 0}, {welcome_->guest, port}}, splice, steady_now());
@@ -225,13 +232,17 @@ class StackRelay final : public Relay, tcp::Listener {
     for (const std::string_view piece : packet.payload()) batch_ += piece;
   }
 
-  void reset_all() {
-    is_over_ = true;
-    listeners_.clear();
+  void reset_connections() {
     openings_.clear();
     stirred_.clear();
     splices_.clear();
     stack_.abort_all();
+  }
+
+  void reset_all() {
+    is_over_ = true;
+    listeners_.clear();
+    reset_connections();
     send_packets();
   }
 

@@ -315,8 +315,9 @@ TEST_F(Tunnel, AServerThatIsDownRefusesTheGuest) {
 }
 
 TEST_F(Tunnel, IsRefusedWithTheReason) {
-  EXPECT_THAT(Command(as_branch(), {kEcho, kSink}).await_end(),
-              testing::FieldsAre(Errc::forbidden, "the VM has no rule --listen 9:from=client:branch", ""));
+  EXPECT_THAT(
+      Command(as_branch(), {kEcho, kSink}).await_end(),
+      testing::FieldsAre(Errc::forbidden, "the VM has no rule --listen 9:from=client:branch", "no_rule"));
   Client::Options options = as_operator();
   options.vm = "other\r\nhost: x";
   EXPECT_EQ(Command(options, {kEcho}).await_end().code, Errc::not_found);
@@ -334,7 +335,23 @@ TEST_F(Tunnel, OneHostsRefusalEndsNothing) {
   EXPECT_TRUE(echoes(Command(options, {kEcho}).connect(kEcho)));
 }
 
-TEST_F(Tunnel, EndsWithItsRuleItsCertificateOrItsVm) {
+TEST_F(Tunnel, CarriesNothingWithoutItsRuleAndGoesOnWhenThatReturns) {
+  Command command(as_branch(), {kEcho});
+  const Peer peer = command.connect(kEcho);
+  ASSERT_TRUE(echoes(peer));
+  const auto notices = [&](const std::string& text) {
+    return std::ranges::count_if(command.notices(), [&](auto& line) { return line.find(text) != line.npos; });
+  };
+  cluster_.set_rules(rules("7"));
+  EXPECT_EQ(peer.read(99), "<reset>");
+  ASSERT_TRUE(eventually([&] { return notices("Waiting for it") == 1; }));
+  const auto before = notices("connected to");
+  cluster_.set_rules(rules());
+  ASSERT_TRUE(eventually([&] { return notices("connected to") > before; }));
+  EXPECT_TRUE(echoes(command.connect(kEcho)));
+}
+
+TEST_F(Tunnel, EndsWithItsCertificateOrItsVmOrIfToldToWithItsRule) {
   const auto end_after = [](const Client::Options& options, const std::function<void()>& change) {
     Command command(options, {kEcho});
     const Peer peer = command.connect(kEcho);
@@ -343,7 +360,9 @@ TEST_F(Tunnel, EndsWithItsRuleItsCertificateOrItsVm) {
     EXPECT_EQ(peer.read(99), "<reset>");
     return command.await_end().message;
   };
-  EXPECT_THAT(end_after(as_branch(), [this] { cluster_.set_rules(rules("7")); }), HasSubstr("no rule"));
+  Client::Options impatient = as_branch();
+  impatient.awaits_rules = false;
+  EXPECT_THAT(end_after(impatient, [this] { cluster_.set_rules(rules("7")); }), HasSubstr("no rule"));
   EXPECT_THAT(end_after(as({"bob", Role::operator_}), [this] { cluster_.revoke("operator:bob"); }),
               HasSubstr("revoked"));
   EXPECT_EQ(end_after(as_operator(), [this] { cluster_.replace_vm(); }), "another VM now has the name payer");

@@ -7,6 +7,7 @@
 #include "host/api/views.h"
 #include "host/packet_edge.h"
 #include "protocol/network/connection_list.h"
+#include "protocol/wire/reasons.h"
 #include "tunnel/frames.h"
 
 namespace keel::host {
@@ -100,8 +101,8 @@ void list_connections(const Services& services, const Exchange& original) {
 void hand_to_edge(const Services& services, const Exchange& exchange, const VmRecord& vm) {
   // No edge hears of such a VM, and would only say that its primary is silent.
   if (vm.goal.network.empty())
-    return exchange.refuse(
-        fail(Errc::forbidden, "{} has no rule: see `keel vm set --listen`, and --connect", vm.name));
+    return exchange.refuse(fail(Errc::forbidden, reason::kNoRule,
+                                "{} has no rule: see `keel vm set --listen`, and --connect", vm.name));
   const auto take = [&edge = services.edge, id = vm.id,
                      holder = exchange.request().caller.holder()](std::unique_ptr<TlsStream> stream) {
     edge.take_tunnel(std::move(stream), id, holder);

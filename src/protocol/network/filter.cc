@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/wire/reasons.h"
+
 namespace keel::network {
 namespace {
 
@@ -100,12 +102,12 @@ Result<> Filter::check_tunnel(const std::string& holder, const TunnelUses& uses)
   // The refusal is the same whether or not there is a rule for others, so it tells a client nothing of those.
   for (const uint16_t port : uses.ports) {
     if (!may_enter_at(holder, port))
-      return fail(Errc::forbidden, "the VM has no rule --listen {}{}", port,
+      return fail(Errc::forbidden, reason::kNoRule, "the VM has no rule --listen {}{}", port,
                   is_operator(holder) ? "" : ":from=" + holder);
   }
   for (const Target& target : uses.targets) {
     if (may_answer_for(holder, target)) continue;
-    return fail(Errc::forbidden, "the VM has no rule --connect {}:via={}", to_text(target),
+    return fail(Errc::forbidden, reason::kNoRule, "the VM has no rule --connect {}:via={}", to_text(target),
                 is_operator(holder) ? "tunnel" : holder);
   }
   return {};

@@ -73,7 +73,12 @@ inline constexpr Reason kImageNeedsChoice{"image_needs_choice"};  // Of an image
 inline constexpr Reason kImageNeedsFeature{"image_needs_feature"};
 inline constexpr Reason kRootIsImage{"root_is_image"};
 
-// Accepting a copy. Each of these has fenced nothing.
+// Tunnels.
+inline constexpr Reason kNoRule{"no_rule"};  // None of the VM's rules lets it in at present.
+
+// Accepting a copy.
+inline constexpr Reason kOriginalUnaware{"original_unaware"};  // It may run on hosts that do not answer.
+// Each of these has fenced nothing.
 inline constexpr Reason kHalted{"halted"};
 inline constexpr Reason kNoOriginal{"no_original"};
 inline constexpr Reason kCopyUnprotected{"copy_unprotected"};
