@@ -239,11 +239,11 @@ def test_a_job_whose_tunnel_is_stopped_before_its_streams_end_is_not_finished(cl
 def test_a_job_whose_end_a_firewall_refuses_is_not_finished(cluster, bank, tmp_path, path):
     with create_payer(cluster, tmp_path, path, UPLOADER), bank.accept()[0] as connection:
         assert connection.recv(99) == b"pay\n"
-        ip(f"rule add to {BANK[0]} ipproto tcp dport {BANK[1]} blackhole")  # Or a quick FIN could still arrive.
+        ip(f"rule add to {BANK[0]} ipproto tcp dport {BANK[1]} blackhole")  # Or a quick FIN could arrive.
         try:
             connection.sendall(b"!")
             wait_for(lambda: "closed" in console(cluster, "till"), "the close")
-            # In this mode a socket goes with no word, so the FIN meets the bare reset that a firewall would send.
+            # In this mode a socket goes with no word, so the FIN meets a bare reset, as from a firewall.
             connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
             connection.close()
         finally:

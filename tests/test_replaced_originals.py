@@ -19,7 +19,7 @@ from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 
 def declare_lost(cluster, *hosts):
     for host in hosts:
-        wait_for(lambda: keel(cluster, "host", "lost", host, "--accept-loss").returncode == 0, f"{host} to be lost")
+        wait_for(lambda: keel(cluster, "host", "lost", host, "--accept-loss").returncode == 0, "its loss")
 
 
 def test_a_restored_caller_books_nothing_at_a_replaced_callee(
@@ -192,9 +192,10 @@ def test_a_replaced_original_confirms_nothing_over_tcp(start_cluster, tmp_path):
 
 @pytest.mark.network_faults
 @pytest.mark.parametrize("remedy", ["heal", "lose"])
-def test_no_copy_replaces_an_original_that_may_confirm_on_hosts_that_are_cut_off(start_cluster, tmp_path, remedy):
+def test_no_copy_replaces_an_original_whose_hosts_are_cut_off(start_cluster, tmp_path, remedy):
     c = start_cluster(hosts=6, racks=3, lease_members=1)
-    c.keel("vm", "create", "ledger", "--program", BUILD / "guests/bookkeeper", "--disk", 1, "--hosts", "h4,h5,h6")
+    c.keel("vm", "create", "ledger", "--program", BUILD / "guests/bookkeeper", "--disk", 1,
+           "--hosts", "h4,h5,h6")
     primary = c.wait_until_protected("ledger")["primary"]
     far = [primary, min({"h4", "h5", "h6"} - {primary})]
     c.keel("vm", "export", "ledger", tmp_path / "export")

@@ -14,4 +14,4 @@ Otherwise it refuses with `original_unaware`, and names the hosts. The fence at 
 
 **Cost, and what is left.** An original whose hosts have died needs `keel host lost` before its copy runs. An original that was deleted with `--accept-loss`, or is in another cluster, is still the operator's to switch off.
 
-**Tests.** `test_no_copy_replaces_an_original_that_may_confirm_on_hosts_that_are_cut_off`. Two tests of rebuilds, which replace an original whose hosts are dead, now declare those lost first.
+**Tests.** `test_no_copy_replaces_an_original_whose_hosts_are_cut_off`. Two tests of rebuilds, which replace an original whose hosts are dead, now declare those lost first.
