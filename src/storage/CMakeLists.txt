@@ -15,7 +15,7 @@ keel_library(keel_storage_core
           segments/exporter.cc segments/lane.cc segments/log_queue.cc segments/nonces.cc segments/write_size.cc
           segments/contents.cc segments/index.cc segments/layer.cc segments/layout.cc segments/pool.cc segments/reading.cc
           segments/replica.cc segments/right_of_way.cc segments/segment_store.cc segments/start.cc segments/survey.cc segments/sweep.cc
-          segments/replay.cc segments/sweeper.cc segments/vault.cc segments/writer.cc snapshot_files.cc sure_reads.cc
+          segments/pace.cc segments/replay.cc segments/sweeper.cc segments/vault.cc segments/writer.cc snapshot_files.cc sure_reads.cc
   DEPS keel_protocol keel_storage_messages IPSec_MB OpenSSL::Crypto)
 
 keel_library(keel_storage

@@ -13,6 +13,7 @@ struct Load {
   uint64_t vms = 4;
   size_t noise = kPageSize;  // The bytes of each page that are ever written. The rest compress.
   bool scattered = false;    // The pages are first written in no order.
+  bool bystander = false;    // There is also a small VM, which the test drives itself.
 };
 
 void PrintTo(const Load& load, std::ostream* out) {  // NOLINT: GoogleTest's name.
@@ -23,6 +24,7 @@ class FullStore : public TestHost {
  public:
   static constexpr uint64_t kSegment = 128 * KiB;
   static constexpr uint64_t kVolume = 300 * kSegment;
+  static constexpr VmId kBystander{100};
 
   explicit FullStore(Load load, uint64_t limit = kVolume) : load_(load), guests_(load.vms) {
     options.settings = {.segment = kSegment,
@@ -39,6 +41,7 @@ class FullStore : public TestHost {
       if (load.scattered) std::ranges::shuffle(guest.unwritten, random_);
       EXPECT_TRUE(save(test_meta(guest.vm, {pages, 0})));
     }
+    if (load.bystander) save(test_meta(kBystander));
     write(0);
   }
 
@@ -47,7 +50,14 @@ class FullStore : public TestHost {
   bool write(uint64_t bytes) {
     start(bytes);
     settle();
-    return std::ranges::none_of(guests_, &Guest::waiting);
+    return !waits();
+  }
+
+  bool waits() const { return std::ranges::any_of(guests_, &Guest::waiting); }
+
+  // A few seconds each, as on a real volume. The log's writes still take none.
+  void let_sweeps_take_time() {
+    workers().time_in_tasks = [this] { return 500ns * static_cast<int64_t>(store->stats().swept_bytes); };
   }
 
   void start(uint64_t bytes) {
@@ -60,13 +70,14 @@ class FullStore : public TestHost {
   // Each guest sends again what the store has not logged.
   void lose_power() {
     reopen_after_power_loss();
-    ASSERT_EQ(recovered.replicas.size(), guests_.size());
+    ASSERT_EQ(recovered.replicas.size(), guests_.size() + (load_.bystander ? 1 : 0));
     for (const RecoveredReplica& replica : recovered.replicas) {
+      for (const Checkpoint& logged : replica.log) store->apply(replica.meta.vm, logged, [] {});
+      if (replica.meta.vm == kBystander) continue;
       Guest& guest = guests_.at(replica.meta.vm.value - 1);
       ASSERT_GE(last_of(replica), guest.last - (guest.waiting ? 1 : 0));
       guest.appending = false;
       if (last_of(replica) == guest.last) guest.waiting = false;
-      for (const Checkpoint& logged : replica.log) store->apply(guest.vm, logged, [] {});
     }
   }
 
@@ -189,12 +200,53 @@ TEST(FullOfPatches, AStoreWithTooManyPagesRestsUntilAVmIsDeleted) {
   host.expect_all_pages();
 }
 
-// A known issue, so this expects the opposite of what should hold: the log stands still for a whole sweep,
-// whose size grows with the volume.
-TEST(KnownIssue, ACheckpointWaitsWhileASweepMovesATwentiethOfTheVolume) {
+class SweepsInAFullStore : public testing::TestWithParam<Load> {};
+
+// A log that stood still for a whole sweep would do so for a tenth of the volume, whatever its size.
+TEST_P(SweepsInAFullStore, SlowTheLogAndNeverStopIt) {
+  FullStore host(GetParam());
+  host.let_sweeps_take_time();
+  host.start(FullStore::kVolume / 2);
+  uint64_t longest_stop = 0;
+  for (StoreStats last = host.store->stats(); host.waits();) {
+    ASSERT_TRUE(host.step());
+    const StoreStats now = host.store->stats();
+    longest_stop = std::max(longest_stop, now.swept_bytes - last.swept_bytes);
+    if (now.log_bytes > last.log_bytes) last = now;
+  }
+  EXPECT_LT(longest_stop, FullStore::kVolume / 30);
+  host.settle();
+  host.expect_all_pages();
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, SweepsInAFullStore,
+                         testing::Values(Load{.percent = 50, .patch = 4000, .vms = 3}, Load{.percent = 70},
+                                         Load{.percent = 80, .patch = kPageSize, .vms = 7},
+                                         Load{.percent = 80, .patch = kPageSize, .vms = 1}));
+
+TEST(PacedLog, NoCheckpointWaitsWhileASweepMovesATwentiethOfTheVolume) {
   FullStore host({.percent = 70, .patch = 4000, .vms = 3});
+  host.let_sweeps_take_time();
+  host.most_swept_in_a_wait = 0;
   ASSERT_TRUE(host.write(FullStore::kVolume / 2));
-  EXPECT_GT(host.most_swept_in_a_wait, FullStore::kVolume / 20) << "This known issue no longer shows.";
+  EXPECT_LT(host.most_swept_in_a_wait, FullStore::kVolume / 20);
+}
+
+// The log then takes all that it may, and the sweep must still be able to end, or to begin again.
+TEST(PacedLog, AStalledSweepLeavesRoomForVotesAndSmallReplicas) {
+  constexpr VmId kSmall = FullStore::kBystander;
+  FullStore host({.percent = 70, .patch = kPageSize, .vms = 3, .bystander = true});
+  ASSERT_TRUE(host.write(FullStore::kVolume / 4));
+  for (CheckpointNumber number = 1; number <= 4; ++number) {
+    host.workers().hang(Crew::sweeps);
+    ASSERT_FALSE(host.write(FullStore::kVolume));
+    for (int vote = 0; vote < 20; ++vote) ASSERT_TRUE(host.save(test_meta(kSmall)));
+    ASSERT_TRUE(host.commit(filling(number, 0, 4, 'a'), kSmall));
+    ASSERT_GT(host.workers().release(), 0);
+    if (number % 2 == 0) host.lose_power();
+    ASSERT_TRUE(host.write(FullStore::kVolume / 20));
+  }
+  host.expect_all_pages();
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ class SegmentStore final : public DiskStore {
               }),
         writer_(disk_, pool_, std::move(started.log), settings_,
                 {[this](VmId vm, uint64_t bytes) { return sweeper_.has_room(vm, bytes); },
+                 [this](VmId vm) { return sweeper_.may_log(vm); },
+                 [this](VmId vm, uint64_t bytes) { sweeper_.note_logged(vm, bytes); },
                  [this] { return sweeper_.may_take_segment(); }, [this] { return sweeper_.is_help_coming(); },
                  [this] { sweeper_.go_on(); }}),
         sweeper_(disk_, pool_, writer_, contents_, settings_, std::move(started.root),

@@ -15,8 +15,17 @@ constexpr uint64_t kSweepsInLap = 16;
 constexpr uint64_t kCleaningShare = 32;
 // A sweep is planned around patches only if they are more than this share of what it moves.
 constexpr uint64_t kFoldingShare = 64;
-// A replica leaves this share of its own size free for the others.
-constexpr uint64_t kYieldedShare = 8;
+// A replica leaves this share of its own size free for the others. A small one leaves up to the second share,
+// since the others' sweeps and their log need a few segments however little they hold.
+constexpr uint64_t kYieldedShare = 32;
+constexpr uint64_t kMostYieldedShare = 8;
+constexpr uint64_t kLeastYielded = 8;
+// Where the volume is the limit, up to this share of what the pages leave is kept empty for the log to use
+// during a sweep. More would leave less that is dead, and so make cleaning dearer.
+constexpr uint64_t kLogsShare = 4;
+// The limits of a sweep that is behind are far off, so the log is paced as if they were this much further.
+constexpr double kBehindStretch = 4;
+constexpr uint64_t kLeastTurnShare = 16;  // Of the largest write.
 // The log waits for a sweep that has fallen this many times `replay` behind.
 constexpr uint64_t kMostBehind = 4;
 // Free beyond what sweeps need, so that the log seldom waits for the file to grow.
@@ -27,8 +36,6 @@ constexpr uint64_t kPeriodsAhead = 4;
 constexpr uint64_t kMostLanes = 4;
 
 constexpr uint64_t minus(uint64_t from, uint64_t taken) { return from - std::min(from, taken); }
-
-uint64_t yielded_by(const Held& held) { return Stock::size_of(held) / kYieldedShare; }
 
 // How fast the cost of cleaning a segment falls, if its bytes die at a rate that falls with their age.
 double gain_from_waiting(uint64_t live, uint64_t size, uint64_t age) {
@@ -46,6 +53,7 @@ Sweeper::Sweeper(Disk& disk, Pool& pool, Writer& writer, Contents& contents, con
       contents_(contents),
       settings_(settings),
       on_harm_(std::move(on_harm)),
+      pace_(disk, std::max(settings.write / kLeastTurnShare, kMaxPatchSize), [this] { writer_.go_on(); }),
       root_serial_(root.serial()),
       saved_root_(std::move(root)) {
   for (auto& [vm, held] : contents_.replicas) held.index->enter_era(era_);
@@ -83,6 +91,11 @@ void Sweeper::mend_root() {
 // What a sweep can put in a segment, since a patch may not fit at its end.
 uint64_t Sweeper::sure_to_hold() const { return pool_.segment_size() - kMaxPatchSize; }
 
+uint64_t Sweeper::yielded_by(uint64_t size) const {
+  return std::min(size / kMostYieldedShare,
+                  std::max(size / kYieldedShare, kLeastYielded * pool_.segment_size()));
+}
+
 void Sweeper::take_stock() {
   const uint64_t size = pool_.segment_size();
   stock_.update();
@@ -91,12 +104,16 @@ void Sweeper::take_stock() {
   memory_ = memory;
   // With the gaps before the leaves' mirrors.
   owed_bytes_ = owed == 0 ? 0 : owed + kBlockSize + owed / KiB;
-  yielded_ = stock_.largest() / kYieldedShare / size;
+  yielded_ = yielded_by(stock_.largest()) / size;
   owed_ = owed_bytes_ / sure_to_hold() + 1;
   soon_owed_ = unapplied / sure_to_hold();
   // Enough for one sweep that gains nothing, and then for one that cleans.
   kept_ = 2 * owed_ + 2 + pool_.used().size() / kCleaningShare;
-  const uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded_);
+  // A sweep may write every leaf again, which should be little beside the log between two.
+  const uint64_t longest =
+      std::clamp(leaves * kSweepsInLap, settings_.replay, kMostBehind / 2 * settings_.replay) / size;
+  uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded_);
+  usable -= std::min({minus(usable, pages_ * kPageSize / size) / kLogsShare, usable / kSweepsInLap, longest});
   // On a small volume the least size would keep the room of deleted VMs for ever.
   const auto size_with = [&](uint64_t more) {
     const uint64_t twice = 2 * pages_ * kPageSize;
@@ -106,10 +123,7 @@ void Sweeper::take_stock() {
   // Growing can be slower than cleaning, so further room counts only once the store has it.
   const uint64_t wished = size_with(roomier_);
   target_ = std::clamp(minus(pool_.held(), kept_ + kAhead), size_with(0), wished);
-  // A sweep may write every leaf again, which should be little beside the log between two.
-  const uint64_t longest =
-      std::clamp(leaves * kSweepsInLap, settings_.replay, kMostBehind / 2 * settings_.replay);
-  period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, longest / size));
+  period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, longest));
   const uint64_t lead = busy_ ? std::min(kPeriodsAhead * period_, minus(wished, pool_.used().size())) : 0;
   pool_.keep_free(kept_ + kAhead + lead);
 }
@@ -127,30 +141,51 @@ bool Sweeper::is_light(const Held& held) const {
          held.index->memory() <= settings_.memory / shares;
 }
 
-// Half of the room that the smaller replicas could take now. A sweep would otherwise plan to clean into all
-// of it.
-uint64_t Sweeper::to_spare() const {
-  return std::min(minus(pool_.room(), kept_ + soon_owed_ + 1), yielded_) / 2;
-}
-
-// Whether it stays within its share of what the sweep under way has left to the log.
-bool Sweeper::is_spared(VmId vm, const Held& held, uint64_t bytes) const {
-  if (!round_) return false;
-  const auto at_start = round_->unswept.find(vm);
-  const uint64_t logged = minus(held.unswept, at_start == round_->unswept.end() ? 0 : at_start->second);
-  return logged + bytes <= round_->spared * pool_.segment_size() / contents_.replicas.size();
-}
-
-bool Sweeper::has_room(VmId vm, uint64_t bytes) const {
+// In bytes. The log must leave what the sweep under way will yet take. It must also leave what is kept for
+// the next, whether this one ends or a crash undoes it.
+uint64_t Sweeper::room_for(VmId vm) const {
   const auto found = contents_.replicas.find(vm);
   const Held* held = found == contents_.replicas.end() ? nullptr : &found->second;
-  if (behind() && (held == nullptr || !is_light(*held))) return false;
-  const uint64_t promised = round_ ? minus(round_->planned, round_->taken) : 0;
+  if (behind() && (held == nullptr || !is_light(*held))) return 0;
+  const uint64_t yielded = held == nullptr ? 0 : yielded_by(Stock::size_of(*held));
   // One more segment is left to records without a body, so that a full store still votes and deletes.
-  const uint64_t room = minus(pool_.room(), kept_ + soon_owed_ + promised + 1) * pool_.segment_size();
-  if (held == nullptr) return room >= bytes;
-  const uint64_t yielded = yielded_by(*held);
-  return room >= bytes + yielded || is_spared(vm, *held, bytes + yielded);
+  const auto beyond = [this](uint64_t room, uint64_t kept) {
+    return minus(room, kept + 1) * pool_.segment_size();
+  };
+  if (!round_) return minus(beyond(pool_.room(), kept_ + soon_owed_), yielded);
+  return std::min(minus(beyond(pool_.room() + round_->taken, kept_ + soon_owed_ + round_->lost), yielded),
+                  minus(beyond(pool_.room(), still_needed()), yielded / 2));
+}
+
+// The segments that the largest replica could log, between two sweeps.
+uint64_t Sweeper::log_room() const { return minus(pool_.room(), kept_ + soon_owed_ + yielded_ + 1); }
+
+// The bytes that `kept_` has for what is not yet swept. For small patches that is more than they took to log.
+uint64_t Sweeper::kept_for_log() const { return 2 * minus(owed_bytes_, stock_.totals().leaves); }
+
+// How much the replica could log before the sweep ends, if its bytes are like those since the last sweep.
+uint64_t Sweeper::paced_room(VmId vm) const {
+  double bytes = static_cast<double>(room_for(vm)) / round_->room_for_byte;
+  // A sweep that falls behind stops the log as surely as a lack of room does.
+  if (const auto held = contents_.replicas.find(vm);
+      held == contents_.replicas.end() || !is_light(held->second)) {
+    const auto log = static_cast<double>(minus(kMostBehind * settings_.replay, writer_.logged() - swept_at_));
+    const auto memory = static_cast<double>(minus(settings_.memory, memory_));
+    bytes = std::min(bytes, kBehindStretch * std::min(log, memory / round_->memory_for_byte));
+  }
+  // Room is counted in whole segments, and the log has part of one besides.
+  return std::max(static_cast<uint64_t>(bytes), pool_.segment_size() / 4);
+}
+
+void Sweeper::note_logged(VmId vm, uint64_t bytes) {
+  if (round_) pace_.charge(vm, bytes, paced_room(vm), contents_.replicas.size());
+}
+
+// Votes may use all but what one sweep needs. That sweep frees the segments that they have left behind.
+bool Sweeper::may_take_segment() const {
+  if (pool_.free() == 0) return false;
+  if (!round_) return pool_.room() > owed_;
+  return pool_.room() > still_needed() && pool_.room() + round_->taken > owed_ + round_->lost;
 }
 
 uint64_t Sweeper::spare_segments() const { return minus(pool_.free(), kept_ + kAhead); }
@@ -171,18 +206,21 @@ void Sweeper::go_on() {
   }
   // The store may come to be full only after the sweep has ended, and with no more logged.
   if (full() && std::exchange(gain_unknown_, false))
-    more_to_gain_ = more_to_gain_ || (pool_.room() >= owed_ && choose_cleaning(unpinned()).gains);
+    more_to_gain_ =
+        more_to_gain_ || (pool_.room() >= owed_ && choose_cleaning(unpinned()).gain != Cleaning::Gain::none);
   const uint64_t logged = (writer_.logged() - swept_at_) / pool_.segment_size();
   // The last counts miss the pages that this has overwritten, and a full store will log no more.
   if (full() && logged > 0) more_to_gain_ = true;
   const bool short_of_room = pool_.used().size() > target_ || full();
-  // What has been logged may all be dead, and must be counted before the rest of the room has gone too.
-  const uint64_t left = minus(pool_.room(), kept_ + soon_owed_ + 1);
+  // What has been logged may all be dead, and must be counted before the rest of the room has gone too. Nor
+  // may a log that the last sweep held to a pace run free until the next.
+  const bool runs_out =
+      logged > 0 && (pace_.has_held() || logged + kept_for_log() / pool_.segment_size() > log_room());
   // A slow disk is spared the sweeps that nothing calls for yet.
   const bool may_wait = pool_.is_slow() && pool_.used().size() + 2 * period_ < target_ &&
                         logged < settings_.replay / pool_.segment_size() / 2;
   if ((logged >= period_ && !may_wait) || memory_ > settings_.memory / 2 || counts_are_old_ ||
-      (short_of_room && more_to_gain_ && !stuck) || logged > left || pool_.purged() != purge_recorded_ ||
+      (short_of_room && more_to_gain_ && !stuck) || runs_out || pool_.purged() != purge_recorded_ ||
       !choose_purging().segments.empty())
     start();
 }
@@ -221,10 +259,14 @@ Sweeper::Cleaning Sweeper::choose_purging() const {
   return cleaning;
 }
 
-bool Sweeper::tight() const { return full() || pool_.room() < kept_ + kAhead + period_; }
+bool Sweeper::tight() const { return full() || pool_.room() < kept_ + kAhead + yielded_ + period_; }
 
-// The most bytes that a sweep has room to move.
-uint64_t Sweeper::movable() const { return minus(pool_.room(), owed_ + to_spare()) * sure_to_hold(); }
+// The most bytes that a sweep has room to move, if it leaves so many segments to the largest replica's log.
+// The smaller ones also have half of what that one yields to them.
+uint64_t Sweeper::movable(uint64_t for_log) const {
+  const uint64_t for_others = std::min(minus(pool_.room(), kept_ + soon_owed_ + 1), yielded_) / 2;
+  return minus(pool_.room(), owed_ + for_others + for_log) * sure_to_hold();
+}
 
 // What a sweep should free.
 uint64_t Sweeper::wanted_bytes() const {
@@ -232,12 +274,23 @@ uint64_t Sweeper::wanted_bytes() const {
   return minus(pool_.used().size() + 2 * period_ + (tight() ? owed_ + 1 : 0), target_) * pool_.segment_size();
 }
 
+// The log goes on during a sweep, so the two share the room. The log comes first, as far as it is likely to
+// need it. It gets less if the sweep would spend most of its gain on leaves, and none only if it waits
+// anyway.
+Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates) const {
+  const uint64_t for_log = std::min(log_room(), std::max(2 * period_, log_room() / 3));
+  Cleaning cleaning = choose_cleaning(candidates, for_log);
+  if (cleaning.gain < Cleaning::Gain::ample) cleaning = choose_cleaning(candidates, for_log / 2);
+  if (cleaning.gain == Cleaning::Gain::none && full()) cleaning = choose_cleaning(candidates, 0);
+  return cleaning;
+}
+
 // Takes the segments that gain least from waiting, until the log of this sweep's time and the next would fit.
 // Where room is tight it takes the emptiest, and fills no more for them unless it is sure to gain by it.
-Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates) const {
+Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates, uint64_t for_log) const {
   const uint64_t size = pool_.segment_size();
   const bool tight = this->tight();
-  if (auto folding = tight ? choose_folding(candidates) : std::nullopt) return std::move(*folding);
+  if (auto folding = tight ? choose_folding(candidates, for_log) : std::nullopt) return std::move(*folding);
   std::vector<std::pair<double, uint64_t>> in_order;
   for (const uint64_t number : candidates) {
     if (pool_.is_shared(number)) continue;
@@ -247,7 +300,7 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
   std::ranges::sort(in_order);
 
   Cleaning cleaning = choose_purging();
-  const uint64_t allowed = movable();
+  const uint64_t allowed = movable(for_log);
   uint64_t wanted = wanted_bytes();
   for (const auto& [gain, number] : in_order) {
     const uint64_t live = pool_.used().at(number).live;
@@ -257,10 +310,14 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
     wanted = minus(wanted, size - live);
   }
   cleaning.fold_budget = minus(allowed, cleaning.moved) / 2;
-  if (!tight) return cleaning;
+  if (!tight) {
+    cleaning.fold_budget = std::min(cleaning.fold_budget, log_room() * sure_to_hold() / 2);
+    return cleaning;
+  }
   const uint64_t spare =
       minus(minus(cleaning.segments.size(), 1) * sure_to_hold(), cleaning.moved + owed_bytes_);
   cleaning.fold_budget = std::min(cleaning.fold_budget, spare / 2);
+  if (spare < owed_bytes_) cleaning.gain = Cleaning::Gain::slight;
   return spare > 0 ? cleaning : choose_free_ride(in_order);
 }
 
@@ -268,7 +325,8 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
 // page that moves is folded at little or no cost, so this ranks segments by their dead bytes and their pages'
 // patches together. Those lie elsewhere, and only a later sweep gains their room. So it returns nothing
 // unless room for that one is sure to remain, or if there are too few patches to matter.
-std::optional<Sweeper::Cleaning> Sweeper::choose_folding(const std::set<uint64_t>& candidates) const {
+std::optional<Sweeper::Cleaning> Sweeper::choose_folding(const std::set<uint64_t>& candidates,
+                                                         uint64_t for_log) const {
   const auto foldable_in = [this](uint64_t number) {
     return number < foldable_.size() ? foldable_[number] : Foldable{};
   };
@@ -284,7 +342,7 @@ std::optional<Sweeper::Cleaning> Sweeper::choose_folding(const std::set<uint64_t
 
   // What the next sweep owes, and half of the room that is kept to clean into.
   const uint64_t floor = owed_ + 1 + pool_.used().size() / kCleaningShare / 2;
-  const uint64_t allowed = movable();
+  const uint64_t allowed = movable(for_log);
   Cleaning cleaning;
   uint64_t wanted = wanted_bytes();
   uint64_t reserve = 0;
@@ -307,6 +365,7 @@ std::optional<Sweeper::Cleaning> Sweeper::choose_folding(const std::set<uint64_t
   const uint64_t spare = minus((cleaning.segments.size() - 1) * sure_to_hold(), filled);
   cleaning.fold_budget = std::min(allowed - cleaning.moved - reserve, spare) / 2;
   cleaning.fold_reserve = reserve;
+  if (spare + freed_patches < owed_bytes_) cleaning.gain = Cleaning::Gain::slight;
   return cleaning;
 }
 
@@ -321,7 +380,7 @@ Sweeper::Cleaning Sweeper::choose_free_ride(
     cleaning.segments.insert(number);
     cleaning.moved += live;
   }
-  cleaning.gains = cleaning.segments.size() > owed_;
+  cleaning.gain = cleaning.segments.size() > owed_ ? Cleaning::Gain::slight : Cleaning::Gain::none;
   return cleaning;
 }
 
@@ -338,10 +397,14 @@ void Sweeper::start() {
   const Stock afresh(contents_);
   KEEL_ASSERT(afresh.totals() == stock_.totals() && afresh.largest() == stock_.largest());
   trade_room_for_speed();
+  pace_.sweep_began();
   Round& round = round_.emplace(Round{});
   const uint64_t size = pool_.segment_size();
   const bool asked_for = std::exchange(counts_are_old_, false);
   more_to_gain_ = asked_for || writer_.logged() - swept_at_ >= size;
+  const auto logged = static_cast<double>(std::max(writer_.logged() - swept_at_, size));
+  round.room_for_byte = 1 + static_cast<double>(kept_for_log()) / logged;
+  round.memory_for_byte = static_cast<double>(memory_ + 1) / logged;
   swept_at_ = writer_.logged();
   round.root = contents_.root(++root_serial_, writer_.salt(), writer_.end());
   round.root.set_segment_size(size);
@@ -349,11 +412,10 @@ void Sweeper::start() {
   round.pinned = pinned();
 
   Cleaning cleaning = choose_cleaning(round.may_free);
-  round.spared = to_spare();
-  round.planned = cleaning.moved / size;
   round.folds = cleaning.fold_reserve.has_value();
   const uint64_t for_folds = cleaning.fold_budget + cleaning.fold_reserve.value_or(0);
   round.most = (cleaning.moved + for_folds + owed_bytes_) / sure_to_hold() + 1;
+  round.lost = minus((cleaning.moved + for_folds) / sure_to_hold(), cleaning.segments.size());
   Sweep::Plan plan{.to_clean = std::vector<bool>(pool_.used().empty() ? 0 : pool_.used().rbegin()->first + 1),
                    .fold_budget = cleaning.fold_budget,
                    .fold_reserve = cleaning.fold_reserve,
@@ -376,13 +438,13 @@ void Sweeper::start() {
 // Gives each replica, from the largest down, to the lane that has least so far.
 void Sweeper::share_out(const Sweep::Plan& whole) {
   Round& round = *round_;
-  const bool has_room = !tight() && pool_.room() > kept_ + round.planned + kMostLanes;
+  const bool has_room = !tight() && pool_.room() > kept_ + round.most + kMostLanes;
   const uint64_t count = has_room ? std::min({kMostLanes * period_ * pool_.segment_size() / settings_.replay,
                                               kMostLanes, contents_.replicas.size()})
                                   : 1;
   KEEL_ASSERT(count <= 1 || !whole.fold_reserve);  // Only a tight store has one.
   std::vector<Sweep::Plan> plans(std::max<uint64_t>(count, 1), whole);
-  round.planned += plans.size() - 1;
+  round.lost += plans.size() - 1;
   round.most += plans.size() - 1;
 
   std::vector<std::pair<uint64_t, VmId>> by_work;
@@ -510,6 +572,7 @@ void Sweeper::finish() {
   disk_.run(Crew::background, forget, [this, ended] {
     pool_.retire(round_->freed, ended);
     round_.reset();
+    pace_.sweep_ended();
     take_stock();
     gain_unknown_ = true;
     pool_.shrink_to(target_ + target_ / kSweepsInLap + kept_ + kAhead);

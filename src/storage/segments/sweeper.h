@@ -3,6 +3,7 @@
 
 #include "storage/segments/contents.h"
 #include "storage/segments/lane.h"
+#include "storage/segments/pace.h"
 #include "storage/segments/stock.h"
 
 namespace keel::storage::segments {
@@ -25,12 +26,14 @@ class Sweeper {
   // What a new index starts from.
   const std::shared_ptr<const void>& era() const { return era_; }
 
-  // A body may be logged while the room left is more than an eighth of its replica. So as the store fills,
-  // the largest replica waits first, and the smaller ones go on. Nor does a sweep hold up a replica that has
+  // A body may be logged while the room left is more than a share of its replica. So as the store fills, the
+  // largest replica waits first, and the smaller ones go on. Nor does a sweep hold up a replica that has
   // given it little to do.
-  bool has_room(VmId vm, uint64_t bytes) const;
-  // Votes may use all but what one sweep needs. That sweep frees the segments that they have left behind.
-  bool may_take_segment() const { return pool_.free() > 0 && pool_.room() > std::max(owed_, still_needed()); }
+  bool has_room(VmId vm, uint64_t bytes) const { return room_for(vm) >= bytes; }
+  // How much of a body that has room may be logged now. None if it must wait for its pace.
+  uint64_t may_log(VmId vm) { return round_ ? pace_.allows(vm, paced_room(vm)) : UINT64_MAX; }
+  void note_logged(VmId vm, uint64_t bytes);
+  bool may_take_segment() const;
   // A refusal now may be only for a sweep that is behind or for growth, and does not show a full store.
   bool is_help_coming() const;
 
@@ -61,11 +64,13 @@ class Sweeper {
     std::set<uint64_t> may_free;
     std::set<uint64_t> pinned;  // More of these may come into use than the sweep counts.
     std::vector<uint64_t> freed;
-    uint64_t planned = 0;  // The segments that it means to fill with what it moves.
-    uint64_t most = 0;     // That it can fill in all.
+    uint64_t most = 0;  // The segments that it can fill.
     uint64_t taken = 0;
-    uint64_t spared = 0;  // The segments that it leaves to the log.
-    bool folds = false;   // It was planned for the patches that it frees.
+    uint64_t lost = 0;   // The most by which its moves and folds can fill more segments than they free.
+    bool folds = false;  // It was planned for the patches that it frees.
+    // What each byte has cost that was logged since the sweep before.
+    double room_for_byte = 1;
+    double memory_for_byte = 1;
     std::map<VmId, uint64_t>
         unswept;  // At its start. The core may read this while a worker frees `replicas`.
   };
@@ -75,15 +80,19 @@ class Sweeper {
     uint64_t moved = 0;  // The most that they hold.
     uint64_t fold_budget = 0;
     std::optional<uint64_t> fold_reserve;
-    bool gains = true;  // It frees more than the sweep fills, or else patches, for a later sweep to gain.
+    // Whether it frees more than the sweep fills, or else patches, for a later sweep to gain.
+    enum class Gain : uint8_t { none, slight, ample } gain = Gain::ample;
   };
 
   uint64_t sure_to_hold() const;
-  uint64_t still_needed() const;  // The most segments that the sweep under way will yet take.
+  uint64_t yielded_by(uint64_t size) const;  // In bytes, by a replica of that size.
+  uint64_t still_needed() const;             // The most segments that the sweep under way will yet take.
   bool behind() const;
   bool is_light(const Held& held) const;
-  uint64_t to_spare() const;
-  bool is_spared(VmId vm, const Held& held, uint64_t bytes) const;
+  uint64_t room_for(VmId vm) const;
+  uint64_t paced_room(VmId vm) const;
+  uint64_t log_room() const;
+  uint64_t kept_for_log() const;
   void take_stock();
   void trade_room_for_speed();
   void start();
@@ -92,8 +101,9 @@ class Sweeper {
   std::set<uint64_t> unpinned() const;
   Cleaning choose_purging() const;
   Cleaning choose_cleaning(const std::set<uint64_t>& candidates) const;
-  std::optional<Cleaning> choose_folding(const std::set<uint64_t>& candidates) const;
-  uint64_t movable() const;
+  Cleaning choose_cleaning(const std::set<uint64_t>& candidates, uint64_t for_log) const;
+  std::optional<Cleaning> choose_folding(const std::set<uint64_t>& candidates, uint64_t for_log) const;
+  uint64_t movable(uint64_t for_log) const;
   uint64_t wanted_bytes() const;
   Cleaning choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const;
   void share_out(const Sweep::Plan& whole);
@@ -112,6 +122,7 @@ class Sweeper {
   const Settings& settings_;
   const std::function<void(VmId)> on_harm_;
   Stock stock_{contents_};
+  Pace pace_;
   uint64_t root_serial_;
   // For the tasks of Crew::background.
   stored::Root saved_root_;

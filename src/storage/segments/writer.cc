@@ -182,6 +182,9 @@ bool Writer::fill_from(LogQueue::Line& line, uint64_t share) {
       return false;
     }
     if (entry.left() > 0 && share == 0) return true;
+    const uint64_t paced = entry.left() > 0 ? hooks_.may_log(line.vm) : share;
+    if (entry.left() > 0 && paced == 0) return false;
+    share = std::min(share, paced);
     const uint64_t bound = record_bound(entry);
     if (bound > frame_.left) return true;
     const bool in_one_piece = entry.packed && entry.left() <= pool_.segment_size() / 2;
@@ -190,6 +193,7 @@ bool Writer::fill_from(LogQueue::Line& line, uint64_t share) {
     if (size < entry.left() && in_one_piece) return true;
     place(entry, size);
     queue_.charge(line, size);
+    if (size > 0) hooks_.on_placed(line.vm, size);
     share -= size;
     if (entry.left() > 0) return true;
 

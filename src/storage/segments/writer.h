@@ -33,6 +33,8 @@ class Writer {
 
   struct Hooks {
     std::function<bool(VmId vm, uint64_t bytes)> has_room;  // For the rest of a body.
+    std::function<uint64_t(VmId vm)> may_log;               // Of that, now. After none, `go_on` is called.
+    std::function<void(VmId vm, uint64_t bytes)> on_placed;
     std::function<bool()> may_take_segment;
     std::function<bool()> is_help_coming;  // The refusal that was just given may be a passing one.
     std::function<void()> on_change;       // The log has grown, or something waits for room.
