@@ -91,6 +91,12 @@ def brief(value: Any) -> str:
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
+def summary(report: Table, keys: list[str]) -> str:
+    figures = [brief(report.get(key)) for key in keys]
+    broken = [f"{key}={report[key]}" for key in MUST_BE_ZERO if report[key] != 0]
+    return " ".join(figures + (broken + [finding[:100] for finding in report["findings"][:1]] or ["ok"]))
+
+
 def run(cut: Cut, options: argparse.Namespace) -> str:
     with tempfile.TemporaryDirectory(dir=options.disk if cut.on_disk else options.ram) as folder:
         file = Path(folder, "workload.toml")
@@ -101,9 +107,7 @@ def run(cut: Cut, options: argparse.Namespace) -> str:
     report = json.loads(done.stdout or "{}")
     if "violations" not in report:
         return f"FAILED with {done.returncode}: {(done.stdout or done.stderr)[-80:]!r}"
-    figures = [brief(report.get(key)) for key in [*COMMON, *cut.figures.split()]]
-    broken = [f"{key}={report[key]}" for key in MUST_BE_ZERO if report[key] != 0]
-    return " ".join(figures + (broken + [finding[:100] for finding in report["findings"][:1]] or ["ok"]))
+    return summary(report, [*COMMON, *cut.figures.split()])
 
 
 def main() -> None:
