@@ -26,6 +26,8 @@ boost::intrusive::list<Thread, SizeNotKept> ready;
 Thread* current = nullptr;
 int last_id = 0;
 int64_t turn_ends = 0;
+int64_t timers_ended = 0;
+int64_t timers_lead = 0;  // How much longer than the threads they have lately run.
 int64_t timers_rest_until = 0;
 
 uint8_t kernel_wants = vm::kNoInput;
@@ -51,13 +53,15 @@ int64_t next_timer() {
   return deadline == kNever ? kNever : std::max(deadline + kTimerSlack, timers_rest_until);
 }
 
-// Timers can fall due faster than they are served, so the threads then get as long as those took, up to a
-// turn.
+// Timers can fall due faster than they are served, so once they are a turn ahead the threads get one. Shorter
+// rests would each end with an interrupt, and a request sets several timers that are due at once.
 void run_timers(int64_t time) {
   if (time < std::max(Timer::next_deadline(), timers_rest_until)) return;
   Timer::run_due(time);
-  const int64_t after = now();
-  timers_rest_until = after + std::min(after - time, kTurn);
+  const int64_t lead_left = std::max<int64_t>(timers_lead - (time - timers_ended), 0);
+  timers_ended = now();
+  timers_lead = std::min(lead_left + (timers_ended - time), kTurn);
+  if (timers_lead == kTurn) timers_rest_until = timers_ended + kTurn;
 }
 
 void stop_watching(Thread& thread) {
@@ -225,6 +229,7 @@ void run_threads() {
       give_turn(next);
       continue;
     }
+    timers_rest_until = 0;  // No thread needs the time, and to sleep would end the epoch.
     idle_watcher();
     const int64_t news = call_runner(KernelCall::idle, next_timer(), wants_input());
     if (news == vm::kStoodStill) {
