@@ -50,6 +50,15 @@ class PartialPage {
     if (fresh != 0) measure();
   }
 
+  // Begins to fetch what `add` will touch.
+  void expect(std::string_view ranges) const {
+    __builtin_prefetch(&size_);
+    for_each_range(ranges, [this](size_t offset, std::string_view) {
+      __builtin_prefetch(marks_.data() + offset / kBits);
+      __builtin_prefetch(content_.data() + offset);
+    });
+  }
+
   void clear() {
     marks_ = {};
     size_ = 0;

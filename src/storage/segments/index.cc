@@ -262,6 +262,7 @@ void Index::add(const Checkpoint& checkpoint, const Extents& body) {
   uint64_t offset = 0;
   for (const Bytes& part : parts) {
     std::string_view rest = part.view();
+    top_->expect(rest);
     while (const auto patch = take_patch(rest)) {
       const uint64_t size = sizeof(PatchHeader) + patch->payload.size();
       top_->add(*patch, may_stay(*patch) ? link_to(offset, size) : std::nullopt);

@@ -1,5 +1,7 @@
 #include "storage/segments/layer.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace keel::storage::segments {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr uint64_t kLeafCost = 2 * (uint64_t{kLeafPages} + 16);
 constexpr size_t kLeastToMerge = 512;
 // Beyond this they would soon take as much room as a PartialPage.
 constexpr size_t kMostToMerge = kPageSize / 2;
+constexpr size_t kMostExpected = 256;
 
 uint64_t owed_for(const Change& change) {
   if (change.ranges_size() == 0) return 0;
@@ -63,6 +66,42 @@ Change& Layer::change_of(PageKey key) {
     slot = changes.size();
   }
   return changes[slot - 1];
+}
+
+// A patch misses the cache at its leaf, its change and its ranges, one after the other. Here each of those
+// steps is taken for all the patches together, so that their misses overlap.
+void Layer::expect(std::string_view changes) const {
+  struct Expected {
+    PageKey key;
+    std::string_view ranges;
+    const Leaves::value_type* leaf;
+    const Change* change;
+  };
+  boost::container::static_vector<Expected, kMostExpected> all;
+  while (const auto patch = all.size() < kMostExpected ? take_patch(changes) : std::nullopt) {
+    const PageKey key = page_key(patch->header.space, patch->header.page);
+    const Leaves::value_type* leaf = found_[key / kLeafPages % found_.size()];
+    if (leaf == nullptr) continue;
+    __builtin_prefetch(leaf);
+    __builtin_prefetch(&leaf->second.slots[key % kLeafPages]);
+    all.push_back({key, patch->header.kind == PatchKind::ranges ? patch->payload : "", leaf, nullptr});
+  }
+  for (auto& [key, ranges, leaf, change] : all) {
+    const uint16_t slot = leaf->second.slots[key % kLeafPages];
+    if (leaf->first != key / kLeafPages || slot == 0) continue;
+    change = &leaf->second.changes[slot - 1];
+    __builtin_prefetch(change);
+    __builtin_prefetch(&change->partial);
+  }
+  for (const auto& [key, ranges, leaf, change] : all) {
+    if (change == nullptr || ranges.empty()) continue;
+    if (change->partial != nullptr) {
+      change->partial->expect(ranges);
+    } else {
+      __builtin_prefetch(change->ranges.data() + change->ranges.size());
+      __builtin_prefetch(change->ranges.data() + change->ranges.size() + ranges.size());
+    }
+  }
 }
 
 void Layer::add(const Patch& patch, std::optional<Link> link) {

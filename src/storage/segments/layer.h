@@ -46,6 +46,8 @@ struct Change {
 
 class Layer {
  public:
+  // Begins to fetch into the processor's cache what adding these patches will touch.
+  void expect(std::string_view changes) const;
   // `link` says where the patch lies, if it may stay there.
   void add(const Patch& patch, std::optional<Link> link);
   // Takes what `other` knows of the pages from `first` up to `end`.
