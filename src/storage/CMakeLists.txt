@@ -32,7 +32,7 @@ keel_test(storage_test
           format_1/migration_test.cc recovery_test.cc segments/vault_test.cc segments/write_size_test.cc test_host.cc
           placed_folder_test.cc segments/exporter_test.cc segments/layer_test.cc segments/sweep_test.cc segments/twins_test.cc
           segments/apply_queue_test.cc segments/data_files_test.cc segments/writer_test.cc unreadable_test.cc
-          segments/full_store_test.cc
+          segments/full_store_test.cc segments/pace_test.cc
   DEPS keel_storage keel_storage_fake)
 
 keel_fuzzer(storage_recovery_fuzz
