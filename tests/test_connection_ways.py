@@ -6,6 +6,7 @@ import socket
 import struct
 import subprocess
 import termios
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 
@@ -43,6 +44,19 @@ def pay(way):
     return bank
 banks = list(concurrent.futures.ThreadPoolExecutor(99).map(pay, sys.argv[2:]))
 os._exit(0)
+"""
+
+# It pays on one connection after another, and closes each with the greeting unread.
+HASTY = """
+import socket, sys, time
+banks = [socket.create_connection((sys.argv[1], 9000)) for _ in range(int(sys.argv[2]))]
+for bank in banks:
+    bank.recv(1, socket.MSG_PEEK)
+for bank in banks:
+    bank.sendall(b"pay")
+    bank.close()
+    time.sleep(0.02)
+time.sleep(600)
 """
 
 # It greets, and counts what it reads before each connection's end.
@@ -192,6 +206,29 @@ def test_each_ending_delivers_what_was_written(cluster, routed, bank, tmp_path, 
         if path == "address":  # The next hop must outlive the primary.
             routed.route_to(min(set(cluster.hosts) - {primary}))
         assert collect(bank, fail_over) == on_linux
+
+
+@pytest.mark.parametrize("fault", ["backups", "next hop"])
+def test_what_came_before_an_abort_outlasts_a_fault_among_the_hosts(cluster, routed, bank, tmp_path, fault):
+    count = 100
+    with create_payer(cluster, tmp_path, "address", HASTY, count):
+        vm = cluster.wait_until_protected("till")
+        backups = sorted({replica["host"] for replica in vm["replicas"]} - {vm["primary"]})
+        routed.route_to(backups[0])
+        connections = [bank.accept()[0] for _ in range(count)]
+        for connection in connections:
+            connection.settimeout(60)
+            connection.sendall(b"!")
+        got = [read_to_end(connection)[0] for connection in connections[:5]]
+        if fault == "backups":
+            cluster.dev("pause", *backups)
+            time.sleep(1.5)  # Longer than a lease.
+            cluster.dev("resume", *backups)
+        else:
+            routed.route_to(vm["primary"])
+            cluster.dev("kill", backups[0])
+        got += [read_to_end(connection)[0] for connection in connections[5:]]
+    assert got == [b"pay"] * count
 
 
 def test_a_tunnel_passes_on_all_that_it_has_acknowledged_before_a_reset(cluster, tmp_path):

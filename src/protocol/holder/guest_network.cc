@@ -35,7 +35,8 @@ network::Device::Hooks GuestNetwork::hooks() {
           .is_leased = [this] { return tenure_.leased(); },
           .is_up = is_up,
           .look_up = look_up,
-          .hosts = [&context] { return context.ports.network.hosts(); }};
+          .hosts = [&context] { return context.ports.network.hosts(); },
+          .life_of = [&context](const HostId& host) { return context.peers[host].life; }};
 }
 
 // Nothing of a drill's reaches the world, and a VM that is being imported has no state yet.

@@ -97,7 +97,12 @@ void Device::tick() {
   const Time now = hooks_.now();
   names_.tick(now);
   for (const TunnelId& tunnel : tunnels_.tick(now, hooks_.is_leased())) give_up(tunnel);
-  resume_for_tunnels(now);
+  const auto has_gone = [this](const auto& edge) {
+    return !hooks_.is_up(*edge.first) || hooks_.life_of(*edge.first) != edge.second;
+  };
+  owes_resumption_ |= std::erase_if(edges_in_use_, has_gone) > 0;
+  resume_if_owed(now);
+  send_committed();
   if (held_bytes_ > 0 && now - held_since_ >= kDelayedAfter) {
     held_since_ = now;
     for_guest_.add_copy(guest_notes::bytes_of(guest_notes::Delayed{}));
@@ -157,13 +162,14 @@ void Device::on(const HostId& edge, const Attachment& attachment) {
   if (!filter_.check_old_tunnel(attachment.tunnel.holder, attachment.uses)) return;
   const Time now = hooks_.now();
   owes_resumption_ |= tunnels_.attach(edge, attachment, now);
-  resume_for_tunnels(now);
+  resume_if_owed(now);
   deliver();
 }
 
-// What the guest sent while a tunnel had no host is lost, and it would wait longer and longer to repeat it.
-void Device::resume_for_tunnels(Time now) {
-  if (!owes_resumption_ || !resumptions_.take(now)) return;
+// What the guest sent is lost if its tunnel had no host, its edge has gone, or there was no room for it. The
+// guest would wait longer and longer to repeat that, and would never repeat what came before an abort.
+void Device::resume_if_owed(Time now) {
+  if (!owes_resumption_ || held_bytes_ > kMostHeldBytes / 2 || !resumptions_.take(now)) return;
   owes_resumption_ = false;
   tell_guest_to_resume();
 }
@@ -178,7 +184,10 @@ void Device::give_up(const TunnelId& tunnel) {
 
 Selection* Device::room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes, bool is_detour) {
   bytes += kRecordHead + (uncut_.empty() ? kReleaseCharge : 0);
-  if (held_bytes_ + bytes > kMostHeldBytes) return nullptr;
+  if (held_bytes_ + bytes > kMostHeldBytes) {
+    owes_resumption_ = true;
+    return nullptr;
+  }
   if (tunnel) edge = nullptr;
   auto parcel = std::ranges::find_if(uncut_, [&](const Parcel& each) {
     return each.exit.edge == edge && each.exit.tunnel == tunnel && each.exit.is_detour == is_detour;
@@ -214,17 +223,25 @@ void Device::check() const {
 void Device::release() {
   awaits_cut_ = false;
   if (uncut_.empty()) return;
-  std::vector<std::pair<Exit, Bytes>> parcels;
+  Release cut{.bytes = std::exchange(uncut_bytes_, 0)};
   for (Parcel& each : std::exchange(uncut_, {}))
-    parcels.emplace_back(each.exit, std::move(each.packets).take());
-  hooks_.after_commit(
-      life_.guard([this, parcels = std::move(parcels), bytes = std::exchange(uncut_bytes_, 0)] {
-        held_bytes_ -= bytes;
-        held_since_ = hooks_.now();
-        // Without a lease a later holder may have opened connections that these packets know nothing of.
-        if (!hooks_.is_leased()) return;
-        for (const auto& [exit, packets] : parcels) send(exit, packets);
-      }));
+    cut.parcels.emplace_back(each.exit, std::move(each.packets).take());
+  hooks_.after_commit(life_.guard([this, cut = std::move(cut)] {
+    committed_.push_back(cut);
+    send_committed();
+  }));
+}
+
+// Without a lease a later holder may have opened connections that these packets know nothing of. If the lease
+// returns, there has been none.
+void Device::send_committed() {
+  while (!committed_.empty() && hooks_.is_leased()) {
+    const Release next = std::move(committed_.front());
+    committed_.pop_front();
+    held_bytes_ -= next.bytes;
+    held_since_ = hooks_.now();
+    for (const auto& [exit, packets] : next.parcels) send(exit, packets);
+  }
 }
 
 // A reply goes back the way that its connection came, for the sake of firewalls that keep state.
@@ -233,6 +250,8 @@ void Device::send(const Exit& exit, Bytes packets) {
       exit.edge != nullptr && (exit.is_detour || hooks_.is_up(*exit.edge)) ? exit.edge : &holder_.host;
   if (exit.tunnel) edge = tunnels_.edge_of(exit.tunnel);
   if (edge == nullptr) return;
+  if (!exit.tunnel && !exit.is_detour && *edge != holder_.host && !edges_in_use_.contains(edge))
+    edges_in_use_[edge] = hooks_.life_of(*edge);
   hooks_.send(*edge, {holder_.vm, holder_.generation, exit.tunnel, std::move(packets)});
 }
 

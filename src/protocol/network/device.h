@@ -39,6 +39,7 @@ class Device {
     std::function<bool(const HostId&)> is_up;
     Names::LookUp look_up;
     std::function<std::vector<HostId>()> hosts = [] { return std::vector<HostId>(); };
+    std::function<Life(const HostId&)> life_of = [](const HostId&) { return Life{}; };
   };
 
   struct Holder {
@@ -102,6 +103,11 @@ class Device {
     Selection packets;
   };
 
+  struct Release {
+    std::vector<std::pair<Exit, Bytes>> parcels;
+    size_t bytes = 0;  // As `held_bytes_` counts them.
+  };
+
   // The last rule has gone. Edges are told only once the resets have passed them.
   struct Parting {
     Rules rules;
@@ -121,12 +127,13 @@ class Device {
   void announce();
   void count_lap(size_t bytes, Time now);
   void tell_guest_to_resume();
-  void resume_for_tunnels(Time now);
+  void resume_if_owed(Time now);
   void give_up(const TunnelId& tunnel);
   void deliver();
   void finish_step();
   Selection* room_for(const TunnelId& tunnel, const HostId* edge, size_t bytes, bool is_detour = false);
   void hold(const Exit& exit, const tcp::Segment& segment);
+  void send_committed();
   void send(const Exit& exit, Bytes packets);
 
   // device_inbound.cc
@@ -153,6 +160,7 @@ class Device {
   StandIns stand_ins_;
   Tunnels tunnels_;
   std::set<HostId> edges_;  // Those that packets have come from. None is removed, since others point here.
+  std::map<const HostId*, Life> edges_in_use_;  // Other hosts by which packets have left, while they are up.
   std::map<Ends, Invitation> invitations_;
   std::deque<std::pair<Ends, uint64_t>> invited_;  // The oldest first, with their serials.
   uint64_t last_invitation_ = 0;
@@ -173,7 +181,8 @@ class Device {
   Selection for_guest_;
   std::vector<Parcel> uncut_;  // For the next `release`.
   size_t uncut_bytes_ = 0;
-  size_t held_bytes_ = 0;  // With those.
+  std::deque<Release> committed_;  // These wait for a lease.
+  size_t held_bytes_ = 0;          // With both.
   Complaint dial_trouble_;
   Complaint refusal_;
   Lifetime life_;

@@ -75,7 +75,8 @@ class NetworkDevice : public testing::Test {
         .hosts =
             [] {
               return std::vector{kFar, kNear, kSelf};
-            }};
+            },
+        .life_of = [this](const HostId&) { return life_; }};
     ++generation_.value;
     holder_.emplace(std::move(journal), Device::Holder{vm_, generation_, kSelf}, Filter(rules_, 0, {}),
                     hooks);
@@ -128,6 +129,7 @@ class NetworkDevice : public testing::Test {
   Time now_{};
   bool is_leased_ = true;
   HostId down_;
+  Life life_;
   Ipv4 bank_address_ = ip("10.7.0.1");
   Records delivered_;
   std::vector<std::pair<std::string, std::string>> sent_;
@@ -166,8 +168,43 @@ TEST_F(NetworkDevice, NothingLeavesWithoutALease) {
   is_leased_ = false;
   holder_->commit();
   receive({packet(at("10.9.0.2", 1), kListener, kAck)});
+  device().tick();
   EXPECT_THAT(sent(), IsEmpty());
+}
+
+TEST_F(NetworkDevice, WhatHasCommittedLeavesInOrderWhenTheLeaseReturns) {
+  accept_client();
+  const Records all{packet(kListener, kClient, kAck, "pay", 1000),
+                    packet(kListener, kClient, kAck, "it", 1003),
+                    packet(kListener, kClient, kAck, "now", 1005)};
+  is_leased_ = false;
+  EXPECT_THAT(emit({all[0]}), IsEmpty());
+  is_leased_ = true;
+  device().tick();
+  EXPECT_THAT(sent(), ElementsAre(Pair("near", all[0])));
+  is_leased_ = false;
+  EXPECT_THAT(emit({all[1]}), IsEmpty());
+  is_leased_ = true;
+  EXPECT_THAT(emit({all[2]}), ElementsAre(Pair("near", all[1]), Pair("near", all[2])));
   EXPECT_EQ(device().held_bytes(), 0);
+}
+
+TEST_F(NetworkDevice, TheGuestRepeatsWhatLeftByAnEdgeThatHasGoneOrRestarted) {
+  accept_client();
+  const auto after_tick = [this] {
+    delivered_.clear();
+    device().tick();
+    return delivered();
+  };
+  down_ = kFar;
+  EXPECT_THAT(after_tick(), IsEmpty());
+  down_ = kNear;
+  EXPECT_THAT(after_tick(), ElementsAre(resumed()));
+  EXPECT_THAT(after_tick(), IsEmpty());
+  down_ = {};
+  ASSERT_THAT(emit({packet(kListener, kClient, kAck, "pay", 1000)}), SizeIs(1));
+  ++life_.value;
+  EXPECT_THAT(after_tick(), ElementsAre(resumed()));
 }
 
 TEST_F(NetworkDevice, HeldPacketsAreBoundedInBytesAndInReleases) {
@@ -175,7 +212,11 @@ TEST_F(NetworkDevice, HeldPacketsAreBoundedInBytesAndInReleases) {
   const Bytes bulk = batch(Records(16, packet(kListener, kClient, kAck, std::string(60'000, 'x'))));
   for (int epoch = 0; epoch < 40; ++epoch) holder_->take_epoch(bulk);
   EXPECT_LE(device().held_bytes(), Device::kMostHeldBytes);
+  device().tick();
+  EXPECT_THAT(delivered(), IsEmpty());
   holder_->commit();
+  device().tick();
+  EXPECT_THAT(delivered(), ElementsAre(resumed())) << "the guest repeats what found no room";
   EXPECT_NEAR(sent().size(), Device::kMostHeldBytes / 60'000.0, 4);
   for (int epoch = 0; epoch < 5000; ++epoch) holder_->take_epoch(batch({packet(kListener, kClient, kAck)}));
   EXPECT_LE(holder_->held_actions(), 2048);
