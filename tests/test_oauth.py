@@ -13,7 +13,6 @@ import test_http_outlets as outlets
 from harness import wait_for
 from https_receiver import BREAK, Gate, make_certificate, reconfigure, response
 from oauth_bank import SECRET, OauthBank
-from open_bugs import open_bug
 from test_files import fail_over
 from test_http_outlets import Relay
 from test_restart import keel
@@ -299,7 +298,6 @@ def test_a_rewritten_location_shows_no_credential(c, bank, program):
     keel(c, "vm", "delete", relay.name, "--accept-loss")
 
 
-@open_bug("a bank that quotes the token in a stored response, and a failover")
 def test_a_resend_shows_no_earlier_hosts_token(c, relay, bank):
     def quote_first(_):
         return response(201, place.arrivals[0].headers["Authorization"].encode())

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "outlet/token_marks.h"
 #include "outlet/token_source.h"
 #include "protocol/calls/call_text.h"
 
@@ -51,8 +52,9 @@ class HttpsOutlet::Line {
     };
     const bool is_ping = request.method.empty();
     if (!tokens_ || is_ping) return pool_.send(std::move(request), std::move(permit), std::move(counted));
-    tokens_->get(sender_of(
-        std::make_shared<Errand>(Errand{std::move(request), std::move(permit), std::move(counted)})));
+    const bool was_refused = request.token_use && request.token_use->was_refused;
+    tokens_->get(sender_of(std::make_shared<Errand>(
+        Errand{std::move(request), std::move(permit), std::move(counted), was_refused})));
   }
 
  private:
@@ -71,6 +73,11 @@ class HttpsOutlet::Line {
 
   // The pool asks the permit last of all, so no wait for a token can outlast a lease or a key.
   void send_with(const AccessToken& token, const std::shared_ptr<Errand>& errand) {
+    if (TokenUse* use = errand->request.token_use.get(); use != nullptr && use->committed != token.mark) {
+      use->wanted = token.mark;
+      use->was_refused = errand->was_refused;
+      return errand->done({.delivery = Delivery::unsent});
+    }
     note_use(token);
     CallRequest request = errand->request;
     set_field(request, "Authorization", "Bearer " + token.text);
@@ -94,6 +101,7 @@ class HttpsOutlet::Line {
     std::string response(attempt.response.view());
     note_use(token);  // It may have made way since.
     hide_credentials(response, latest_tokens_);
+    if (errand->request.token_use) hide_marked(response, errand->request.token_use->to_hide);
     attempt.response = Bytes(std::move(response));
     errand->done(std::move(attempt));
   }

@@ -1,6 +1,7 @@
 #include "outlet/token_source.h"
 
 #include "outlet/oauth_text.h"
+#include "outlet/token_marks.h"
 
 namespace keel {
 namespace {
@@ -87,6 +88,7 @@ void TokenSource::take(const Attempt& attempt, Time asked_at) {
   life_.renew();
   if (token) {
     token_ = *token;
+    token_->mark = mark_of(token->text);
     was_refused_ = false;
   } else {
     failure_ = {token.error().code, fmt::format("{} gave no token: {}", server_, token.error().message)};

@@ -9,6 +9,7 @@ struct AccessToken {
   std::string text;
   Time renew_at = Time::max();
   Time expires = Time::max();  // Somewhat before the server says, since a request takes time to arrive.
+  TokenMark mark;
 };
 
 class TokenSource {

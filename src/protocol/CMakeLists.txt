@@ -19,6 +19,7 @@ keel_library(keel_protocol
     calls/calls_sending.cc
     calls/calls_settling.cc
     calls/calls_to_vms.cc
+    calls/calls_tokens.cc
     calls/calls_tracing.cc
     calls/service_reply.cc
     calls/vm_calls.cc

@@ -81,7 +81,7 @@ of a token's lifetime starts its renewal, and does not wait for that. A token wi
 If the server has not answered after 2 s, the host asks again beside that request. If the server gives no new token after a 401, other calls go back to the old one. A host asks a server that has failed again after 1 s, or after its `Retry-After` of up to 30 s.
 
 Tokens stay in the host's memory. If a response quotes the secret or one of the host's latest tokens, the program gets
-asterisks in its place. A host cannot hide another host's token, so after a failover a program can see one if the bank quotes it in a stored response.
+asterisks in its place. It hides another host's by [a mark that the VM has committed](../../bugs/calls/a-failover-showed-the-guest-a-token.md).
 
 A program that calls `token_url`, or sends a token request to any path of the outlet, gets
 400 `invalid`. Without a secret, that also holds at other outlets which show the same `certificate` file to that server.

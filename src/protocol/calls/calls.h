@@ -152,6 +152,7 @@ class Calls final : public Device {
     Time failed_at = kLongAgo;          // Its latest attempt.
     std::shared_ptr<Flight> flight;
     std::shared_ptr<std::atomic<bool>> revoked;  // That one's permit.
+    std::shared_ptr<TokenUse> token_use;
     std::vector<Callback<GivenUp>> giving_up;
     Attempt last;
     uint32_t last_status = 0;              // A success stays.
@@ -173,6 +174,7 @@ class Calls final : public Device {
     Time paid_at = kLongAgo;  // A payment last got a success.
     // Those that have failed twice with no success between. The next success ends their wait.
     std::set<CallId> in_outage;
+    TokenMark token;  // The latest that is committed.
   };
 
   // A large response, until the kernel has taken its last piece.
@@ -181,6 +183,10 @@ class Calls final : public Device {
     std::optional<WantedPart> wish;  // That waits until the response is stored.
     size_t untaken_bytes = 0;
   };
+
+  // calls_tokens.cc
+  std::shared_ptr<TokenUse> next_token_use(const Call& call);
+  void commit_token(const Call& call, const TokenMark& mark);
 
   // calls_offers.cc
   void offer(const CallAnswer& whole);

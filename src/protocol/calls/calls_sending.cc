@@ -308,10 +308,14 @@ void Calls::send(const Call& call, CallOutlet& outlet) {
   if (!call.key_header.empty()) set_field(*request, call.key_header, call.key);
   Open& open = open_.at(id);
   request->needs_http1 = open.needs_http1;
+  request->token_use = open.token_use = next_token_use(call);
   open.state = Open::State::flying;
   open.flight = std::make_shared<Flight>();
   open.flight->on_end = hooks_.bulkhead.guard([this, id] {
-    on_attempt(id, std::exchange(open_.at(id).flight, nullptr)->attempt);
+    const std::shared_ptr flight = std::exchange(open_.at(id).flight, nullptr);
+    const TokenUse* use = open_.at(id).token_use.get();
+    use != nullptr && use->wanted ? commit_token(*book_.find(id), *use->wanted)
+                                  : on_attempt(id, flight->attempt);
     pump(lease_->load());
   });
   open.revoked = std::make_shared<std::atomic<bool>>(false);

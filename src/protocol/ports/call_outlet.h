@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -19,6 +20,25 @@ struct CallField {
   bool operator==(const CallField&) const = default;
 };
 
+// It finds an OAuth token in a text, and does not give the token away (outlet/token_marks.h).
+struct TokenMark {
+  uint32_t size = 0;
+  uint32_t sum = 0;
+  uint64_t digest = 0;
+
+  bool operator==(const TokenMark&) const = default;
+};
+
+// A service may quote a token in the response that it stores under a key, and another host may fetch that. So
+// such a call leaves only with a token whose mark its VM has committed. The outlet has this during an
+// attempt.
+struct TokenUse {
+  TokenMark committed;
+  std::vector<TokenMark> to_hide;
+  std::optional<TokenMark> wanted;  // The attempt has ended unsent, since the outlet's token has this mark.
+  bool was_refused = false;         // That token replaces one that got 401.
+};
+
 // Its parts are safe to put into a request's head (calls/call_text.h).
 struct CallRequest {
   std::string method;
@@ -26,6 +46,7 @@ struct CallRequest {
   std::vector<CallField> fields;
   std::string body;
   bool needs_http1 = false;  // An earlier attempt's stream has broken.
+  std::shared_ptr<TokenUse> token_use;
 
   bool only_reads() const { return method == "GET" || method == "HEAD"; }
 };

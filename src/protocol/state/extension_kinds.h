@@ -72,7 +72,8 @@ enum Kind : uint32_t {
   kCallHold = 284,
   kCallKeyClock = 400,
   kCallAges = 882,
-  kCalled = 340,  // It has taken a call from another VM.
+  kTokenMarks = 800,  // One for each outlet, by name.
+  kCalled = 340,      // It has taken a call from another VM.
 
   // The console.
   kConsolePages = 370,  // An older holder must not meet it.
