@@ -17,7 +17,6 @@ static_assert(kRequestsPerLane <= limits::kAwaitedNumbers);
 constexpr size_t kMostUnreleased = 64 * KiB;
 constexpr Duration kBetweenTries = 50ms;
 constexpr size_t kMostRepeats = 256;  // Of one key, waiting here.
-constexpr size_t kAroundHead = 256;   // Room for the mark and the identity.
 
 }  // namespace
 
@@ -27,16 +26,12 @@ Courier::Courier(Ports ports, const HostId& host, BootId life, uint64_t first_nu
       owner_(std::string(senders::kGateway) + host.value),
       next_number_(first_number) {}
 
-void Courier::deliver(Submission submission, std::string_view head, std::string_view body, HasLeft has_left,
+void Courier::deliver(Submission submission, std::string head, std::string_view body, HasLeft has_left,
                       std::function<void(Delivery)> done) {
   KEEL_ASSERT(submission.vm_id);
   submission.owner = owner_;
-  submission.body.reserve(head.size() + body.size() + kAroundHead);
-  submission.body.append(http_guest::kWholeMark).append(head);
-  const size_t head_size = submission.body.size();
-  submission.body += body;
-  const auto errand = std::make_shared<Errand>(
-      Errand{std::move(submission), head_size, std::move(has_left), std::move(done), ports_.now()});
+  const auto errand = std::make_shared<Errand>(Errand{std::move(submission), std::move(head), body,
+                                                      std::move(has_left), std::move(done), ports_.now()});
   if (!keeps_key(errand->submission)) return begin(errand);
   errand->likeness = likeness_of(errand->submission);
   const auto [line, is_first] = repeats_.try_emplace(errand->likeness);
@@ -59,9 +54,8 @@ void Courier::begin(const std::shared_ptr<Errand>& errand) {
   submission.number = next_number_++;
   errand->lane = &join_lane(submission.vm_id, submission.number);
   submission.client = errand->lane->client;
-  submission.body.insert(errand->head_size,
-                         fmt::format(FMT_COMPILE("Keel-Client: {}\r\nKeel-Number: {}\r\n\r\n"),
-                                     submission.client, submission.number));
+  fmt::format_to(std::back_inserter(errand->head), FMT_COMPILE("Keel-Client: {}\r\nKeel-Number: {}\r\n\r\n"),
+                 submission.client, submission.number);
   send(errand);
 }
 
@@ -84,6 +78,8 @@ Awaits Courier::next_list(Lane& lane) const {
 
 void Courier::send(const std::shared_ptr<Errand>& errand) {
   Submission attempt = errand->submission;
+  attempt.body.reserve(http_guest::kWholeMark.size() + errand->head.size() + errand->body.size());
+  attempt.body.append(http_guest::kWholeMark).append(errand->head).append(errand->body);
   attempt.awaits = next_list(*errand->lane);
   attempt.count_wait(ports_.now() - errand->began);
   // During a restart, the host holds it for as long as it is awaited.

@@ -38,8 +38,8 @@ class Courier {
   Courier(Ports ports, const HostId& host, BootId life, uint64_t first_number);
 
   // The submission names its VM's id. `head` is the request's first line and fields, to which the identity is
-  // added, and `body` follows them.
-  void deliver(Submission submission, std::string_view head, std::string_view body, HasLeft has_left,
+  // added, and `body` follows them. That must stay valid for as long as `done` exists.
+  void deliver(Submission submission, std::string head, std::string_view body, HasLeft has_left,
                std::function<void(Delivery)> done);
 
  private:
@@ -56,8 +56,9 @@ class Courier {
     std::set<size_t> with_room;  // Their places. The first is taken, so that few names are in use.
   };
   struct Errand {
-    Submission submission;
-    size_t head_size = 0;  // Where its identity goes in the body.
+    Submission submission;  // Each try puts its own body together.
+    std::string head;
+    std::string_view body;
     HasLeft has_left;
     std::function<void(Delivery)> done;
     Time began;

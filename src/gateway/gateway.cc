@@ -27,6 +27,16 @@ std::shared_ptr<const Exposure> find_served(const Hostnames& hostnames, std::str
   return only;
 }
 
+// Clients that do not wait before they try again can get more of these than of all other responses.
+const HttpResponse& busy_refusal(Ran ran) {
+  const auto make = [](Ran of) {
+    return refusal(503, "busy", "too many requests are waiting for the service", of);
+  };
+  static const HttpResponse kNotRun = make(Ran::no);
+  static const HttpResponse kMaybeRun = make(Ran::maybe);
+  return ran == Ran::no ? kNotRun : kMaybeRun;
+}
+
 HttpResponse word_refusal(const HttpRequest* head, int status, std::string_view code,
                           const std::string& message) {
   // 429 is left to programs, which mean one caller by it. A head that cannot be read may have a key.
@@ -133,8 +143,7 @@ void Gateway::route(const CallPointer& call, Copy copy) {
     return call->respond(std::move(response));
   }
   if (!certificate) return call->refuse(403, "forbidden", certificate.error().message);
-  if (!has_room_for(exposure->vm_id))
-    return call->refuse(503, "busy", "too many requests are waiting for the service");
+  if (!has_room_for(exposure->vm_id)) return call->respond(busy_refusal(call->earlier_tries));
   auto idempotency = idempotency_of(request, *exposure, *certificate);
   if (!idempotency) return call->refuse(400, "invalid", idempotency.error().message);
 

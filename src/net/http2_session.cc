@@ -293,8 +293,11 @@ void Http2Session::handle(Http2Id id) {
 
 Time Http2Session::earliest_arrival() {
   if (!arrived_after_) {
-    arrived_after_ = std::min(steady_now() - since_last_arrival(descriptor_),
-                              std::max(commons_.stalls.awake_at(), link_.drained_at()));
+    const Time awake_at = commons_.stalls.awake_at();
+    // The kernel need not be asked about a connection that has been read to its end since then.
+    arrived_after_ = link_.drained_at() >= awake_at
+                         ? link_.drained_at()
+                         : std::min(steady_now() - since_last_arrival(descriptor_), awake_at);
   }
   return *arrived_after_;
 }

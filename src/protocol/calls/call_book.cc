@@ -37,6 +37,30 @@ auto calls_in(const DeviceState& state) {
                                state.extensions.lower_bound({extension::kCall + 1, ""}));
 }
 
+template <class Field>
+bool is_zero(const Field& field) {
+  if constexpr (std::equality_comparable<Field> && !kIsA<Field, std::vector>) return field == Field{};
+  return false;
+}
+
+// Most of a usual record's fields are zero, and a reader of any release takes those that are missing for
+// that. The exceptions are the fields that begin with another value.
+std::string record_of(const Call& call) {
+  static const std::vector<int> kAlwaysWritten = [] {
+    std::vector<int> numbers;
+    const Call first;
+    protobuf::Schema<Call>::each(first, [&](int number, const char*, const auto& field) {
+      if (!is_zero(field)) numbers.push_back(number);
+    });
+    return numbers;
+  }();
+  protobuf::Writer writer;
+  protobuf::Schema<Call>::each(call, [&](int number, const char*, const auto& field) {
+    if (!is_zero(field) || std::ranges::count(kAlwaysWritten, number) > 0) writer.put(number, field);
+  });
+  return std::move(writer).flat();
+}
+
 template <class Set>
 void set_member(Set& set, const typename Set::key_type& member, bool present) {
   // Calls mostly come and go in the order of their ids.
@@ -250,7 +274,7 @@ void CallBook::put(Call call, std::optional<std::string> request, std::optional<
 
 void CallBook::write(Entry& entry) {
   const auto& [id, call] = *entry.place;
-  if (!is_gathering_) return set_text(extension::kCall, id, protobuf::encode(call));
+  if (!is_gathering_) return set_text(extension::kCall, id, record_of(call));
   journal_.touch();  // Whatever waits for a commit from now on must wait for the next checkpoint's.
   if (!std::exchange(entry.is_gathered, true)) gathered_.push_back(id);
 }
@@ -261,7 +285,7 @@ void CallBook::write_gathered() {
     const auto found = index_.entries.find(id);
     if (found == index_.entries.end() || !std::exchange(found->second.is_gathered, false)) continue;
     journal_.record(
-        device::Extension{extension::kCall, to_string(id), protobuf::encode(found->second.place->second)});
+        device::Extension{extension::kCall, to_string(id), record_of(found->second.place->second)});
   }
   gathered_.clear();
 }

@@ -46,6 +46,18 @@ TEST(CallBook, NoRefusalWithoutAResponseIsStoredAsUnread) {
   }
 }
 
+// A record leaves out the fields that have their first values.
+TEST(CallBook, RecallsEachFlagEitherWay) {
+  for (const bool flag : {false, true}) {
+    Journal journal;
+    const CallId id{Generation{1}, 1};
+    CallBook(journal).put({.id = id, .has_effect = flag, .maybe_sent = flag, .consumed = flag});
+    const Call call = *CallBook(journal).find(id);
+    EXPECT_EQ(std::tuple(call.has_effect, call.maybe_sent, call.consumed), std::tuple(flag, flag, flag));
+    EXPECT_EQ(std::pair(call.stage, call.effect), std::pair(CallStage::open, Effect::may_have_run));
+  }
+}
+
 Call open_call(uint64_t number) { return {.id = {Generation{1}, number}, .outlet = "bank"}; }
 
 // OutputCommit holds an output for the next checkpoint only if the journal says that it has changed.

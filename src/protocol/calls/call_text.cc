@@ -40,6 +40,7 @@ std::string decoded_path(std::string_view target) {
 bool ends_segment(char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; }
 
 bool climbs(std::string_view target) {
+  if (target.find_first_of(".%") == std::string_view::npos) return false;
   std::string path = decoded_path(target);
   std::ranges::replace_if(path, ends_segment, '/');
   return (path + '/').find("/../") != std::string::npos;

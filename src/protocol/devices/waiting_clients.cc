@@ -81,7 +81,7 @@ std::vector<uint64_t> WaitingClients::late_numbers(const std::string& client, co
   std::ranges::set_difference(awaits.numbers, sender.list.numbers, std::back_inserter(late));
   std::erase_if(late, [&](uint64_t number) {
     const RequestKey key{client, number};
-    return awaited().lists(key) || !hooks_.is_past(key);
+    return !hooks_.is_past(key) || awaited().lists(key);
   });
   std::ranges::set_intersection(awaits.numbers, sender.late, std::back_inserter(late));
   std::ranges::sort(late);
