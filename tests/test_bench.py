@@ -167,8 +167,8 @@ def test_a_running_cluster_is_checked_through_the_loss_of_every_process(cluster,
 
 @pytest.mark.alone
 @pytest.mark.network_faults
-@pytest.mark.parametrize("http", ["2", "1.1"])
-def test_every_route_pays_once_through_crashes_and_lost_answers(tmp_path, http):
+@pytest.mark.parametrize("http, calls", [("2", "2"), ("1.1", "2"), ("2", "1.1")])
+def test_every_route_pays_once_through_crashes_and_lost_answers(tmp_path, http, calls):
     classes = "".join(f"""
 [[class]]
 name = "{through}-{pays}"
@@ -182,6 +182,6 @@ instructions = {{ per_s = 60, bytes = [100, {most}], keys = 50 }}
     faults = "".join(f'[[fault]]\nat_s = {at}\nkind = "{kind}"\nfor_s = 1.5\n'
                      'target = "primary:gateway-calls/0"\n' for at, kind in [(1, "crash"), (5, "pause")])
     rest = (f'[cluster]\nhosts = 4\n[clients]\nhttp = "{http}"\n'
-            '[service]\nreply_ms = [5, 40]\nlose_reply = 0.01\n')
+            f'[service]\nreply_ms = [5, 40]\nlose_reply = 0.01\nhttp = "{calls}"\n')
     report = bench(tmp_path, small(tmp_path, 8, classes + faults + rest))
     assert report["instructions"] > 1400 and report["failovers"] >= 2
