@@ -244,6 +244,21 @@ TEST_P(Pacing, PagesThatHardlyChangeShareLargerEpochs) {
   EXPECT_LT(vm->epochs - before, 400);
 }
 
+// An output would wait behind all of them.
+TEST_P(Pacing, SuchPagesEarnDiskBlocksNoLargerEpoch) {
+  start({.memory = 128 * MiB, .disk = 16 * MiB});
+  ask("scribble", 0, 250, 1, 4096, 1);
+  vm->epoch_bytes = 32 * KiB;
+  vm->send_pace();
+  for (int seed = 2; seed < 6; ++seed) ask("scribble", 1000, 1100, 1, 8, seed);
+  size_t largest = 0;
+  vm->on_epoch = [&](const Epoch& epoch) { largest = std::max(largest, epoch.changes.size()); };
+  for (int block = 0; block < 250; block += 125) ask("write", block, block, 125);
+  vm->on_epoch = nullptr;
+  EXPECT_GT(largest, 16 * KiB);
+  EXPECT_LT(largest, 2 * Pace::kOverdraft * 32 * KiB);
+}
+
 TEST_P(Pacing, HotPagesDoNotFillEpochsWhateverCameBefore) {
   start({.memory = 128 * MiB});
   for (const size_t epoch_bytes : {MiB, 128 * KiB}) {

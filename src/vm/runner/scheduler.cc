@@ -86,7 +86,7 @@ Time Scheduler::output_due() const {
 }
 
 size_t Scheduler::epoch_size() const {
-  return guest_.memory.new_pages() + guest_.disk.dirty_blocks() +
+  return guest_.memory.new_pages() + guest_.disk.dirty_blocks() * block_weight_ +
          guest_.link.uncut().output_bytes / kPageSize;
 }
 
@@ -133,8 +133,9 @@ Pace Scheduler::look_around(Time now) {
   const Pace pace = guest_.link.pace();
   const size_t sparse_pages =
       std::min(pace.epoch_bytes / std::max(bytes_a_page_, kLeastBytesAPage), kMostSparsePages);
-  epoch_pages_ =
-      std::clamp(std::max(pace.epoch_bytes / kPageSize, sparse_pages), kLeastEpochPages, kMaxEpochPages);
+  const size_t whole_pages = std::clamp(pace.epoch_bytes / kPageSize, kLeastEpochPages, kMaxEpochPages);
+  epoch_pages_ = std::max(whole_pages, sparse_pages);
+  block_weight_ = was_of_blocks_ ? 1 : epoch_pages_ / whole_pages;
   if (is_service()) epoch_pages_ = std::max(epoch_pages_, guest_.memory.hot_pages() / kHotPagesForEachNew);
   if (guest_.link.bytes_cut() < pace.bytes) unpaid_pages_ = 0;
   guest_.disk.forget_applied(pace.applied);
@@ -242,6 +243,8 @@ void Scheduler::let_run(Time now, Time wake) {
 void Scheduler::cut(Time now) {
   const bool large = guest_.uses_much_memory();
   const size_t pages = epoch_size();
+  const size_t blocks = guest_.disk.dirty_blocks();
+  const size_t true_pages = pages - blocks * (block_weight_ - 1);
   const uint64_t bytes_before = guest_.link.bytes_cut();
   // Its inputs have had their overdraft, or a whole epoch, and have turned out to be long jobs.
   if (!is_service() && output_ == Output::none &&
@@ -251,7 +254,9 @@ void Scheduler::cut(Time now) {
   counted_ = {};
   pages_before_input_ = 0;
   unpaid_pages_ += pages;
-  bytes_a_page_ = pages >= epoch_pages_ ? (guest_.link.bytes_cut() - bytes_before) / pages + 1 : kPageSize;
+  bytes_a_page_ =
+      pages >= epoch_pages_ ? (guest_.link.bytes_cut() - bytes_before) / true_pages + 1 : kPageSize;
+  was_of_blocks_ = 2 * blocks >= true_pages;
   guest_.memory.after_cut(now, std::exchange(held_, {}), epoch_pages_, output_ != Output::none);
   const Time done = host_now();
   cut_ended_ = done;

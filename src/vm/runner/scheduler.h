@@ -70,7 +70,10 @@ class Scheduler {
   size_t pages_before_input_ = 0;    // More than that, if the pace has fallen. An overdraft comes on top.
   size_t unpaid_pages_ = 0;          // Cut since the pace last had bytes left.
   size_t bytes_a_page_ = kPageSize;  // What a dirty page came to in the last epoch, if that was full.
-  Time cut_due_ = Time::max();       // Never, while the guest has not run.
+  // Memory that hardly changes says nothing of the disk, so each block then counts as this many pages.
+  size_t block_weight_ = 1;
+  bool was_of_blocks_ = false;  // The last epoch, for the most part.
+  Time cut_due_ = Time::max();  // Never, while the guest has not run.
   Time quiet_ends_;
   Duration held_{};  // In this epoch, because it was full.
   Output output_ = Output::none;
