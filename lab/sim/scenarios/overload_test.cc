@@ -1,4 +1,5 @@
 // Guests that go on writing more than their disks or a backup's link can take. The VM named "vm" stays quiet.
+#include "protocol/flow/constants.h"
 #include "sim/scenarios/scenario.h"
 
 namespace keel::sim {
@@ -187,6 +188,39 @@ TEST_F(Overload, AWritersOwnInstructionsPassItsWritesOnBusyLinks) {
   EXPECT_LT(to_ms(report("slowest answer", slowest)), 80);
   for (const EventKind kind : {EventKind::claimed, EventKind::handing_over, EventKind::copy_started})
     EXPECT_EQ(count(kind), 0) << to_string(kind);
+}
+
+// A writer that pays now and then. It commits with B, and offers more than the narrower way to C carries.
+class PayingWriter : public Overload {
+ protected:
+  void SetUp() override {
+    Overload::SetUp();
+    launch_writers(1);
+    world.network.cap(A.index, 12 * MiB, B.index);
+    world.network.cap(A.index, 4 * MiB, C.index);
+    world.habits.pages = 8;
+    world.habits.stirs_every = 1ms;
+    slowest_payment_in(3s);
+  }
+
+  Duration slowest_payment_in(Duration span) {
+    std::vector<const Request*> sent;
+    for (const Duration end = world.sim.now() + span; world.sim.now() < end; wait(20ms))
+      sent.push_back(&clients.send("writer0", {.kind = Order::Kind::settle}, {&A}));
+    within(10s, [&] { return clients.first_open() == nullptr; });
+    return report("slowest answer", std::ranges::max(sent, {}, &Request::took)->took());
+  }
+};
+
+TEST_F(PayingWriter, LosesLittleTimeWithItsQuickerBackup) {
+  B.lose_power();
+  EXPECT_LT(to_ms(slowest_payment_in(1s)), flow::kLateForBulk / 2ms);
+}
+
+TEST_F(PayingWriter, LosesLittleTimeInAMoveToItsSlowerBackup) {
+  operate.move("writer0", C.name);
+  EXPECT_LT(to_ms(slowest_payment_in(1s)), flow::kLateForBulk / 2ms);
+  EXPECT_EQ(vm("writer0").record().holder, C.name);
 }
 
 TEST_F(Overload, AQuietVmStaysQuickWhileACopyGoesToItsSlowDisks) {

@@ -51,6 +51,12 @@ inline constexpr Duration kLate = 350ms;
 // Epochs with no output stop short of that, and leave one part in kOutputShare to those with one.
 inline constexpr int kOutputShare = 4;
 inline constexpr Duration kLateForBulk = kLate - kLate / kOutputShare;
+// The other work of a guest that has outputs waits while any follower is this much further behind than its
+// window explains. A crash or a move can make the outputs wait for that follower.
+inline constexpr Duration kPayersLag = timing::kTick;
+// Twice as far behind, it is the outputs that fill the path. They then get the turns of this many other VMs,
+// since the guest must stop answering once the follower is late.
+inline constexpr uint64_t kWeightOfOutputs = 8;
 // A follower that lags by less than this is reported as current.
 inline constexpr Duration kCurrentLag = 500ms;
 // The guest does not wait for a follower whose host misses heartbeats for kAbsent, or that takes nothing
@@ -79,6 +85,7 @@ static_assert(kLeastBytes < kCheapEpoch && 2 * kCheapEpoch <= kFirstWindow);
 static_assert(kFirstWindow < kFirstDistantWindow && kFirstDistantWindow <= kMostWindow);
 static_assert(kWireQueue < kStoreQueue && kStoreQueue < kMostDelay);
 static_assert(2 * kMostDelay < kLate, "a follower behind a full window must not be late");
+static_assert(kMostDelay + 2 * kPayersLag < kLateForBulk);
 static_assert(kLate < kCurrentLag, "a follower that keeps the pace must be current");
 static_assert(2 * timing::kHeartbeat < kAbsent && kAbsent < kLate, "a dead follower must hold no guest back");
 static_assert(kLate < kStalled && kStalled < kRemembered);

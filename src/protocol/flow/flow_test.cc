@@ -316,20 +316,20 @@ class Payer : public testing::Test {
     for (int epoch = 0; epoch < kEpochs; ++epoch) {
       now += 2ms;
       const bool has_output = epoch % 4 < outputs_in_four;
-      outputs.cut(has_output);
+      outputs.cut(has_output, now);
       if (has_output) outputs.output_committed(now - commit, now);
       held += outputs.holds_bulk(now) ? 1 : 0;
     }
     return static_cast<double>(held) / kEpochs;
   }
 
-  OutputsFirst outputs;
   Time now{};
+  OutputsFirst outputs{now};
 };
 
 TEST_F(Payer, LeavesGapsOnlyWhileItsOutputsAreLateAndNeverStarvesItsBulk) {
   EXPECT_EQ(run(1ms, 4), 0);
-  EXPECT_EQ(outputs.cheap_epoch(), kLeastBytes);
+  EXPECT_EQ(outputs.cheap_epoch(now), kLeastBytes);
   EXPECT_NEAR(run(40ms, 4), 0.45, 0.06);
   run(1ms, 4);
   EXPECT_EQ(run(1ms, 4), 0);
@@ -340,7 +340,16 @@ TEST_F(Payer, TakesNoDistanceForAQueue) { EXPECT_EQ(run(80ms, 4), 0); }
 TEST_F(Payer, KeepsLargeEpochsIfFewHaveOutputs) {
   run(1ms, 1);
   EXPECT_EQ(run(40ms, 1), 0);
-  EXPECT_EQ(outputs.cheap_epoch(), kCheapEpoch);
+  EXPECT_EQ(outputs.cheap_epoch(now), kCheapEpoch);
+}
+
+TEST_F(Payer, IsReadyForItsNextBurstThroughALullButNotForEver) {
+  run(1ms, 4);
+  run(1ms, 0);
+  EXPECT_EQ(outputs.cheap_epoch(now + 3s), kLeastBytes);
+  EXPECT_TRUE(outputs.pays(now + 20s));
+  EXPECT_EQ(outputs.cheap_epoch(now + 1min), kCheapEpoch);
+  EXPECT_FALSE(outputs.pays(now + 1min));
 }
 
 TEST(CopyBudget, KeepsToItsRateAndSavesLittleUp) {

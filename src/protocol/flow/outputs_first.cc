@@ -4,10 +4,24 @@
 
 namespace keel::flow {
 
-void OutputsFirst::cut(bool has_output) {
+namespace {
+
+// Payments come in bursts, and the first of each must not find the bulk of the lull in its way.
+constexpr Duration kLull = 10s;
+constexpr Duration kPayerFor = 30s;
+
+}  // namespace
+
+void OutputsFirst::cut(bool has_output, Time now) {
   had_output_ <<= 1;
   had_output_[0] = has_output;
+  if (has_output) paid_at_ = now;
+  if (4 * had_output_.count() >= 3 * had_output_.size()) burst_at_ = now;
 }
+
+bool OutputsFirst::pays(Time now) const { return now - paid_at_ < kPayerFor; }
+
+bool OutputsFirst::applies(Time now) const { return now - burst_at_ < kLull; }
 
 void OutputsFirst::output_committed(Time cut_at, Time now) {
   const Duration took = now - cut_at;

@@ -11,18 +11,25 @@ namespace keel::flow {
 
 class OutputsFirst {
  public:
-  void cut(bool has_output);
+  // A guest that has just come to this host is taken for a payer.
+  explicit OutputsFirst(Time now) : paid_at_(now) {}
+
+  void cut(bool has_output, Time now);
   void output_committed(Time cut_at, Time now);
 
+  // It has lately had an output, so it is likely to have more.
+  bool pays(Time now) const;
   // For Window::epoch_bytes. Large epochs save nothing if the guest is cut often in any case.
-  uint64_t cheap_epoch() const { return applies() ? kLeastBytes : kCheapEpoch; }
-  bool holds_bulk(Time now) const { return applies() && now < gap_ends_; }
+  uint64_t cheap_epoch(Time now) const { return applies(now) ? kLeastBytes : kCheapEpoch; }
+  bool holds_bulk(Time now) const { return applies(now) && now < gap_ends_; }
 
  private:
-  bool applies() const { return 4 * had_output_.count() >= 3 * had_output_.size(); }
+  bool applies(Time now) const;
 
   std::bitset<16> had_output_;  // The latest checkpoints.
-  Quickest quickest_;           // Of its commits.
+  Time paid_at_;
+  Time burst_at_ = kLongAgo;  // When most of those last had outputs.
+  Quickest quickest_;         // Of its commits.
   Time gap_ends_ = kLongAgo;
 };
 

@@ -27,12 +27,12 @@ uint64_t Path::Sender::share(Time now, uint64_t cheap) const {
   return std::clamp(window - std::min(path_.bytes_ - bytes_, window), epoch / 2, 2 * epoch + cheap / 2);
 }
 
-void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now) {
+void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now, uint64_t weight) {
   leave_line();  // It may have gone out of turn.
   bytes_ += bytes;
-  served_ = std::max(served_, path_.level_) + bytes;
+  served_ = std::max(served_, path_.level_) + bytes / weight;
   // What it sends while nobody waits is not held against it later.
-  if (path_.line_.empty()) path_.level_ = served_ - bytes;
+  if (path_.line_.empty()) path_.level_ = served_ - bytes / weight;
   path_.bytes_ += bytes;
   if (!path_.owed_since_) path_.owed_since_ = now;
   path_.flights_.push_back({this, number, bytes, path_.bytes_, now});
@@ -84,6 +84,7 @@ void Path::tick(Time now) {
 }
 
 void Path::note_round_trip(Duration least) {
+  window_.note_round_trip(least);
   // A host that wakes answers a run of old heartbeats, which look like distance until it answers a new one.
   const Duration before = std::exchange(last_round_trip_, least);
   least = std::min(least, before);

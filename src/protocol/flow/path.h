@@ -32,7 +32,8 @@ class Path {
     // How much it should have under way. An output can pass other VMs' bytes, but must wait for all of its
     // own, so that is a single epoch while others keep the path busy. See Window::epoch_bytes for `cheap`.
     uint64_t share(Time now, uint64_t cheap = kCheapEpoch) const;
-    void sent(uint64_t number, uint64_t bytes, Time now);  // Numbers rise until `forget`.
+    // Numbers rise until `forget`. The bytes count against its turns divided by `weight`.
+    void sent(uint64_t number, uint64_t bytes, Time now, uint64_t weight = 1);
     // All up to this number is durable. Other senders may get their turns inside the call.
     // `stored` is how long the receiver's store took over the last of it.
     void confirmed(uint64_t number, Time now, std::optional<Duration> stored = {});

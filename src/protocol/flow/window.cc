@@ -30,6 +30,11 @@ void Window::set_distance(Duration distance) {
   distance_ = distance;
 }
 
+void Window::note_round_trip(Duration took) {
+  if (sized_at_ == kLongAgo && took > Duration{})
+    round_trip_ = std::min({took, round_trip_.value_or(took), kNear});
+}
+
 void Window::note_wake_up(Duration late) {
   wake_up_ += (std::clamp(late, Duration{}, kLatestWakeUp) - wake_up_) / kSamplesInMean;
 }

@@ -22,6 +22,8 @@ class Window {
 
   // Every answer takes this long at least, as a heartbeat does.
   void set_distance(Duration distance);
+  // Of a heartbeat. The first bulk on a path may meet, or make, a queue that would pass for its round trip.
+  void note_round_trip(Duration took);
   void note_wake_up(Duration late);  // A timer of this host has fired so late.
   void observe(const Answer& answer, Time now);
 

@@ -112,11 +112,14 @@ void Holder::on(const HostId& from, const Prepared& prepared) {
   advance();
 }
 
-// The heir applies each commit as it comes, so that little is left when the guest stops.
+// The heir applies each commit as it comes, and the guest's bulk waits for it, so that little is left when
+// the guest stops.
 void Holder::keep_heir_close() {
   group_.tell_commit();
   const auto heir = group_.followers().find(leaving_->heir);
-  if (leaving_->claim || !leaving_->warm_since || heir == group_.followers().end()) return;
+  if (!leaving_->warm_since || heir == group_.followers().end()) return;
+  if (heir->second.feeder) heir->second.feeder->keep_within(kHeirBehind / 2);
+  if (leaving_->claim) return;
   const bool close = group_.log().bytes_after(heir->second.feeder->applied()) <= kHeirBehind;
   const Duration patience = group_.record().goal.primary ? kCatchUp : timing::kRetry;
   const bool late = context_.now() - *leaving_->warm_since > patience;

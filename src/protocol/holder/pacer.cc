@@ -4,7 +4,7 @@ namespace keel {
 
 void Pacer::cut(Haste haste) {
   uncommitted_.push_back({haste, context_.now()});
-  outputs_first_.cut(haste == Haste::majority);
+  outputs_first_.cut(haste == Haste::majority, context_.now());
 }
 
 void Pacer::committed() {
@@ -29,7 +29,15 @@ bool Pacer::waits_for(const HostId& host) const {
                                             : members_well < record.members.size();
 }
 
+// A disk of its own that is much slower than the others must fall behind, which makes the holder hand over.
+bool Pacer::is_too_far_behind(const HostId& host, const Feeder& feeder) const {
+  const Time now = context_.now();
+  return outputs_first_.pays(now) && feeder.vote() && feeder.time_behind(now) > flow::kPayersLag &&
+         !(host == context_.self() && group_.is_much_slower(host));
+}
+
 Room Pacer::room() const {
+  const Time now = context_.now();
   const Log& log = group_.log();
   const auto left = [&](uint64_t limit, CheckpointNumber after) {
     return static_cast<int64_t>(limit) - static_cast<int64_t>(log.bytes_after(after));
@@ -47,11 +55,13 @@ Room Pacer::room() const {
             .output_bytes = in_memory};
   // A checkpoint that had to wait for its turn to commit would only stand ahead of the next output.
   boost::container::small_vector<uint64_t, 2 * kReplicas> shares(kReplicas / 2 + 1, 0);
+  bool holds_bulk = outputs_first_.holds_bulk(now);
   for (const auto& [host, follower] : group_.followers()) {
     const Feeder* feeder = follower.feeder.get();
     const auto credit =
-        feeder != nullptr && waits_for(host) ? feeder->credit(outputs_first_.cheap_epoch()) : std::nullopt;
+        feeder != nullptr && waits_for(host) ? feeder->credit(outputs_first_.cheap_epoch(now)) : std::nullopt;
     if (!credit) continue;
+    holds_bulk = holds_bulk || is_too_far_behind(host, *feeder);
     shares.push_back(credit->uncommitted_bytes);
     room.bytes = std::min(room.bytes, credit->bytes);
     room.output_bytes = std::min(room.output_bytes, credit->output_bytes);
@@ -60,7 +70,7 @@ Room Pacer::room() const {
   std::ranges::sort(shares, std::greater());
   room.epoch_bytes = std::max(room.epoch_bytes, flow::kLeastBytes);
   room.bytes = std::min(room.bytes, left(std::max<uint64_t>(shares[kReplicas / 2], 1), group_.committed()));
-  if (outputs_first_.holds_bulk(context_.now())) room.bytes = std::min<int64_t>(room.bytes, 0);
+  if (holds_bulk) room.bytes = std::min<int64_t>(room.bytes, 0);
   return room;
 }
 

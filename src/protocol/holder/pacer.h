@@ -19,7 +19,7 @@ struct Room {
 class Pacer {
  public:
   Pacer(const Context& context, const Replica& local, const Group& group)
-      : context_(context), local_(local), group_(group) {}
+      : context_(context), local_(local), group_(group), outputs_first_(context.now()) {}
 
   void cut(Haste haste);  // The log has a new checkpoint.
   void committed();
@@ -32,6 +32,7 @@ class Pacer {
   };
 
   bool waits_for(const HostId& host) const;
+  bool is_too_far_behind(const HostId& host, const Feeder& feeder) const;
 
   const Context& context_;
   const Replica& local_;

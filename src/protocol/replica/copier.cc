@@ -102,8 +102,7 @@ void Copier::pump() {
   constexpr size_t kBytes = kShipPages * kPageSize;
   while (!waiting_.empty() && shipping_.size() < kInFlight &&
          (is_urgent() || (context.copies.has_room(now) && sender_.may_send(kBytes, now)))) {
-    auto& [step, shipment] = *shipping_.emplace(++last_step_, std::move(waiting_.front())).first;
-    waiting_.pop_front();
+    auto& [step, shipment] = *shipping_.emplace(++last_step_, take_shipment(now)).first;
     const auto bytes = static_cast<uint32_t>(shipment.pages.size() * kPageSize);
     context.copies.spend(bytes, now);
     sender_.sent(step, bytes, now);
@@ -221,15 +220,31 @@ void Copier::on(const CopySums& theirs) {
   progressed();
 }
 
+// Outputs that share a narrow link wait for the whole of each message.
+Copier::Shipment Copier::take_shipment(Time now) {
+  Shipment& next = waiting_.front();
+  const size_t fit = std::max(sender_.path().window().bytes(now) / 2, flow::kLeastBytes) / kPageSize;
+  if (!is_urgent() && next.pages.size() > fit) {
+    Shipment part{next.space, {next.pages.begin(), next.pages.begin() + static_cast<ptrdiff_t>(fit)}};
+    next.pages.erase(next.pages.begin(), next.pages.begin() + static_cast<ptrdiff_t>(fit));
+    return part;
+  }
+  Shipment whole = std::move(next);
+  waiting_.pop_front();
+  return whole;
+}
+
 void Copier::ship(uint64_t step, Shipment& shipment) {
   if (!feed_.local.whole()) return;
   shipment.sent_after = UINT64_MAX;
-  const auto send = [this, step, as_of = feed_.local.applied()](Result<Bytes> changes) {
+  const auto send = [this, step, as_of = feed_.local.applied(),
+                     began = feed_.context.now()](Result<Bytes> changes) {
     const auto found = shipping_.find(step);
     // One that could not be read is repeated like a lost one, once the replica is mended.
     if (found != shipping_.end()) found->second.sent_after = last_step_;
     if (!changes) return feed_.local.mark_damaged(changes.error().message);
     if (found == shipping_.end()) return;
+    found->second.read_in = feed_.context.now() - began;
     bytes_ += changes->size();
     feed_.context.send(to_, CopyPages{route_, pass_, step, std::move(*changes), as_of});
   };
@@ -247,7 +262,10 @@ void Copier::on(const CopyDone& done) {
                      fmt::format("to {}: {} bytes", to_, bytes_));
   } else if (const auto shipped = shipping_.extract(done.step)) {
     covered_ += shipped.mapped().covers;
-    sender_.confirmed(done.step, feed_.context.now());
+    // The rest of its time was spent on the wire, where the window allows a much shorter queue.
+    const Duration read_in = shipped.mapped().read_in;
+    sender_.confirmed(done.step, feed_.context.now(),
+                      done.stored ? std::optional(*done.stored + read_in) : std::nullopt);
   } else {
     return;
   }

@@ -47,6 +47,7 @@ class Copier {
     uint32_t covers = 0;         // Its part of the pass, in pages compared.
     CheckpointNumber as_of = 0;  // Of its first reading.
     uint64_t sent_after = UINT64_MAX;
+    Duration read_in{};
   };
 
   bool is_urgent() const { return feed_.urgent && !feed_.cut_off; }
@@ -60,6 +61,7 @@ class Copier {
   void compare_start_of(PageRange range);
   void put_back(PageRange range, uint32_t taken);
   void send(uint64_t step, Comparison& comparison);
+  Shipment take_shipment(Time now);
   void ship(uint64_t step, Shipment& shipment);
   void ask_again();
   void repeat_before(uint64_t probe);

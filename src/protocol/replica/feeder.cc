@@ -102,7 +102,8 @@ void Feeder::pump() {
       unapplied_.push_back({sent_, batch.back().size(), log.pushed_at(sent_), now});
       unapplied_bytes_ += batch.back().size();
     }
-    sender_.sent(sent_, bytes, now);
+    const bool of_outputs = vote_ && sent_ <= feed_.last_output && time_behind(now) > 2 * flow::kPayersLag;
+    sender_.sent(sent_, bytes, now, of_outputs ? flow::kWeightOfOutputs : 1);
     send(std::move(batch), hurry);
   }
   // A guest with little slack must not wait for the next checkpoint to carry the news.
@@ -129,6 +130,11 @@ void Feeder::hold_last() {
 void Feeder::release() {
   held_from_.reset();
   pump();
+}
+
+void Feeder::keep_within(uint64_t most) {
+  kept_within_ = most;
+  kept_until_ = feed_.context.now() + timing::kRetry;
 }
 
 CheckpointNumber Feeder::may_apply() const {
@@ -165,6 +171,9 @@ void Feeder::tick() {
   if (!takes_log()) return;
   const auto left = credit();
   if (left && left->bytes <= static_cast<int64_t>(flow::kLeastBytes)) held_guest_at_ = now;
+  // A payer's bulk waits for it then, so it may never come to be late.
+  if (left && vote_ && durable_ < feed_.committed && time_behind(now) > flow::kPayersLag)
+    held_guest_at_ = now;
   if (!left || left->bytes > 0) had_credit_at_ = now;
   if (state() == State::stalled || now - std::max(had_credit_at_, feed_.answered_at) > kLongestHold) {
     slack_.forgive(feed_.log.bytes_after(taken()));
@@ -236,7 +245,7 @@ Feeder::State Feeder::state() const {
 
 bool Feeder::slow() const {
   const Time now = feed_.context.now();
-  return slack_.lately_late(now) || lag(now) > flow::kLate;
+  return held_guest_lately() || slack_.lately_late(now) || lag(now) > flow::kLate;
 }
 
 std::optional<Feeder::Credit> Feeder::credit(uint64_t cheap_epoch) const {
@@ -259,7 +268,10 @@ std::optional<Feeder::Credit> Feeder::credit(uint64_t cheap_epoch) const {
   const uint64_t in_their_time = sender_.path().fair_bytes_in(flow::kLate / flow::kOutputShare);
   for_outputs = std::max(for_outputs, std::min(in_their_time, slack_.most() / (flow::kOutputShare - 1)));
   const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
-  return Credit{left, left + static_cast<int64_t>(for_outputs), epoch, sender_.share(now, cheap_epoch)};
+  const int64_t kept =
+      static_cast<int64_t>(kept_within_) - static_cast<int64_t>(feed_.log.bytes_after(applied_));
+  return Credit{now < kept_until_ ? std::min(left, kept) : left, left + static_cast<int64_t>(for_outputs),
+                epoch, sender_.share(now, cheap_epoch)};
 }
 
 void Feeder::on(const Rejected& rejected) {
@@ -299,6 +311,17 @@ Duration Feeder::lag(Time now) const {
   if (applied_ >= log.last().number) return {};
   if (applied_ >= log.base().number) return now - log.pushed_at(applied_ + 1);
   return now - (unapplied_.empty() ? kLongAgo : unapplied_.front().pushed_at);
+}
+
+Duration Feeder::time_behind(Time now) const {
+  const Log& log = feed_.log;
+  const CheckpointNumber stored = std::max({durable_, applied_, log.base().number});
+  if (stored >= log.last().number) return {};
+  const Duration overdue = now - log.pushed_at(stored + 1) - window().patience();
+  // By the time that shows, a guest that keeps to a quicker follower's pace has added several times as much.
+  const auto waiting = static_cast<int64_t>(log.bytes_after(stored) - window().bytes(now));
+  const auto each_second = static_cast<int64_t>(window().bytes_in(1s));
+  return each_second > 0 ? std::max(overdue, Duration(1s) * waiting / each_second) : overdue;
 }
 
 Duration Feeder::delay(Time now) const {

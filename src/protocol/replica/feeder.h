@@ -35,6 +35,8 @@ class Feeder {
   // Keeps the log's last checkpoint, and any after it, from `pump` until `release`.
   void hold_last();
   void release();
+  // For a moment from now, the guest's other work waits while this replica has more than `most` to apply.
+  void keep_within(uint64_t most);
   void tick();
   void on(const Appended& appended);
   void on(const Rejected& rejected);
@@ -54,6 +56,8 @@ class Feeder {
   std::optional<CheckpointNumber> needs_after() const;
   // The age of the oldest checkpoint that it has not applied.
   Duration lag(Time now) const;
+  // How much longer it needs, or has needed, to store the whole log than a full window explains.
+  Duration time_behind(Time now) const;
   // How long its host takes over what it is sent. Unlike the lag, this leaves out the wait for a turn.
   Duration delay(Time now) const;
   std::optional<Passage> passage(CheckpointNumber number) const;  // If it is durable and not yet applied.
@@ -110,6 +114,8 @@ class Feeder {
   Time moved_at_;                  // When it last took something, or had nothing that it could take.
   Time held_guest_at_ = kLongAgo;  // When the guest last had next to no credit.
   Time had_credit_at_;             // When it last had any.
+  uint64_t kept_within_ = 0;
+  Time kept_until_ = kLongAgo;
   bool reported_slow_ = false;
 };
 

@@ -57,7 +57,10 @@ void Replica::confirm_copy_step(const HostId& to, uint64_t step) {
   constexpr uint32_t kShelfAndTables =
       ImageSizes::kShelfPages + ImageSizes::kInboxPages + ImageSizes::kFarPages;
   when_durable(
-      [this, to, done = CopyDone{route(), pass_, step, kShelfAndTables}] { context_.send(to, done); });
+      [this, to, arrived = context_.now(), done = CopyDone{route(), pass_, step, kShelfAndTables}]() mutable {
+        done.stored = context_.now() - arrived;
+        context_.send(to, done);
+      });
 }
 
 void Replica::on(const HostId& from, const CopyCompare& compare) {

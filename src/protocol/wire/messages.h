@@ -288,7 +288,8 @@ struct CopyDone {
   Route route;
   uint64_t pass = 0;
   uint64_t step = 0;
-  uint32_t shelf_pages = 0;  // That its state image has.
+  uint32_t shelf_pages = 0;        // That its state image has.
+  std::optional<Duration> stored;  // As in Appended.
 };
 
 // Mending a damaged replica in place. A page is named by its sum, so these belong to no generation.

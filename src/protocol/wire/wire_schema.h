@@ -183,7 +183,7 @@ KEEL_FIELDS(CopyCompare, (1, route), (2, pass), (3, range), (4, digest), (5, ste
 KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step), (921, unsure));
 KEEL_FIELDS(CopyPages, (1, route), (2, pass), (3, step), (4, changes), (5, as_of));
 KEEL_FIELDS(CopyEnd, (1, route), (2, pass), (3, whole_at));
-KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages));
+KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages), (933, stored));
 KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, applied), (116, log),
             (560, holes));
 KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last), (560, checkpoints));
