@@ -1,11 +1,7 @@
-"""Known issues that keep a VM from resuming, or from leaving a sick host."""
+"""Known issues that keep a VM from resuming."""
 
-import os
-import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from threading import Event
+from contextlib import suppress
 
 import pytest
 
@@ -16,26 +12,6 @@ pytestmark = pytest.mark.network_faults
 MEMBERS = ["h1", "h2", "h3"]
 PROMISED_S = 3
 AMPLE_S = 10  # For what never comes while the bug lasts, so that a loaded machine is not the reason.
-
-
-@contextmanager
-def starved(pid):
-    """The process runs for 4 ms in every 100."""
-    over = Event()
-
-    def starve():
-        with suppress(ProcessLookupError):
-            while not over.is_set():
-                os.kill(pid, signal.SIGSTOP)
-                time.sleep(0.096)
-                os.kill(pid, signal.SIGCONT)
-                time.sleep(0.004)
-    with ThreadPoolExecutor() as pool:
-        pool.submit(starve)
-        try:
-            yield
-        finally:
-            over.set()
 
 
 @open_bug("after a reboot of all its hosts, a VM waits for a dead bank that it never used", race=True)
@@ -49,22 +25,6 @@ def test_a_vm_that_made_no_swap_resumes_without_the_bank(start_cluster):
         wait_for(lambda: c.call("GET", "/readyz", via=[host]).status == 200, f"{host} to be ready")
     c.wait_for_vm("counter", lambda vm: vm["state"] == "running", timeout=AMPLE_S)
     assert int(c.send("counter", "count")) == confirmed + 1
-
-
-@open_bug("a starved host keeps its VMs while a bank that they do not use is down", race=True)
-def test_a_vm_leaves_a_starved_host_while_another_bank_is_down(start_cluster):
-    c = start_cluster(hosts=3, racks=3, lease_members=1)
-    c.add_settings(f'\n[outlets.london]\naddresses = ["{c.ip("bank")}:7502"]\n')  # Nothing listens there.
-    primary = c.create_vm("teller")["primary"]
-    others = [host for host in c.hosts if host != primary]
-
-    def pays_from_another_host():
-        c.send("teller", f"settle {next(c.numbers)} paid", via=others, timeout=AMPLE_S)
-        return c.vm("teller", others)["primary"] in others
-
-    c.send("teller", "settle first paid")
-    with starved(c.server(primary)["pid"]):
-        wait_for(pays_from_another_host, f"the VM to leave {primary}", AMPLE_S)
 
 
 @open_bug("etcd's election timeout is too short for 50 ms on its members' links", race=True)

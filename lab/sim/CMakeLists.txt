@@ -21,6 +21,7 @@ keel_test(sim_test
           scenarios/outlets_test.cc scenarios/pulse_test.cc scenarios/sickness_test.cc scenarios/sites_test.cc
           scenarios/ending_test.cc scenarios/stand_in_test.cc scenarios/bad_luck_test.cc
           scenarios/partial_failure_test.cc scenarios/bad_state_test.cc scenarios/backlog_test.cc
+          scenarios/starvation_test.cc
   DEPS keel_sim)
 add_test(NAME sim.seeds COMMAND keel-sim --seeds 3000)
 add_test(NAME sim.site_seeds COMMAND keel-sim --sites --seeds 300)

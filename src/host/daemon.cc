@@ -349,6 +349,7 @@ class Daemon : Observer {
     node_.emplace(NodeConfig{.self = config_.name,
                              .copy_bytes_per_s = config_.copy_mib_per_s * MiB,
                              .most_replicas = self.most_replicas,
+                             .memory_bytes = self.memory_bytes,
                              .address = self.peer_address,
                              .probe = std::bind_front(&Daemon::look_for_rival, this),
                              .place = folder_.place(),

@@ -99,6 +99,7 @@ keel_library(keel_protocol
     lease/chart.cc
     lease/length.cc
     lease/pulse.cc
+    lease/vigour.cc
     left_calls.cc
     lineage/lineage.cc
     lineage/origin.cc

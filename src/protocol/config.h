@@ -13,6 +13,7 @@ struct NodeConfig {
   uint64_t copy_bytes_per_s = 400 * MiB;  // For all catch-ups from this host that no commit waits for.
   uint64_t retained_bytes = 64 * MiB;     // A replica further behind than this catches up by copy.
   uint64_t most_replicas = UINT64_MAX;    // The host takes no new replica once it has this many.
+  uint64_t memory_bytes = UINT64_MAX;     // For its guests.
   std::string address;                    // Where it listens to other hosts.
   // Whether a daemon answers at another address under this host's name. It takes a second at most.
   std::function<void(const std::string& address, std::function<void(bool answers)> done)> probe;

@@ -7,6 +7,7 @@
 #include "protocol/flow/convoy.h"
 #include "protocol/flow/copy_budget.h"
 #include "protocol/flow/path.h"
+#include "protocol/lease/vigour.h"
 #include "protocol/left_calls.h"
 #include "protocol/peers.h"
 #include "protocol/ports/ports.h"
@@ -57,6 +58,8 @@ struct Context {
   bool leaving = false;
   Time many_lost_at = kLongAgo;  // When several hosts last fell silent together.
   Time next_handover = kLongAgo;
+  Vigour vigour;                           // As of the last tick.
+  Time next_relief = kLongAgo;             // The next hand-over for being starved.
   Time next_move_to_pages = kLongAgo;      // Of an inbox that an older release kept in the journal.
   std::map<std::string, Time> next_retry;  // Of any VM's call, at each outlet.
   Time runner_failed_at = kLongAgo;        // When it last could not run a guest, unless one has run since.

@@ -53,7 +53,8 @@ struct Peer {
   bool lost = false;  // That one is an operator's declaration.
   PulseStatus pulse;
   bool outlets_in_reach = false;  // This host reaches all that it may use. Looked at only while it ails.
-  ClockReading clock;             // From the answer to the heartbeat of `answered`.
+  ClockReading clock;             // These two are from the answer to the heartbeat of `answered`.
+  uint64_t memory_offered = 0;
   Link link;
 };
 

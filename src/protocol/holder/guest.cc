@@ -5,8 +5,10 @@
 namespace keel {
 namespace {
 
-// After this many failures with no epoch between, another host should try.
+// After this many failures, another host should try. One that is short of memory kills a runner only once
+// that has filled its memory again, so a failure is remembered although the next runner works.
 constexpr int kRunnerTries = 3;
+constexpr Duration kFailureRemembered = 10min;
 
 }  // namespace
 
@@ -62,7 +64,10 @@ void Guest::drop_run() {
 void Guest::on_failure(const Error& error) {
   tenure_.note(EventKind::runner_failed, error.message);
   if (error.code == Errc::corrupt) tenure_.local.mark_damaged(error.message);
-  if (++failures_ > 1) start_after_ = tenure_.context.now() + timing::kLease / 2;
+  const Time now = tenure_.context.now();
+  if (++failures_ > 1) start_after_ = now + timing::kLease / 2;
+  if (now - std::exchange(failed_at_, now) > kFailureRemembered) failures_in_a_row_ = 0;
+  ++failures_in_a_row_;
   runner_trouble_ = "the runner failed: " + error.message;
   drop_run();
   tenure_.wake();
@@ -70,7 +75,7 @@ void Guest::on_failure(const Error& error) {
 
 bool Guest::cannot_run() const {
   if (run_ && run_->is_stuck()) return true;
-  return failures_ >= kRunnerTries && !(run_ && run_->has_started());
+  return failures_in_a_row_ >= kRunnerTries && tenure_.context.now() - failed_at_ <= kFailureRemembered;
 }
 
 void Guest::deliver(GuestInput input) {

@@ -58,6 +58,8 @@ class Guest {
   const Devices& devices_;
   std::deque<GuestInput> untaken_;
   int failures_ = 0;
+  int failures_in_a_row_ = 0;  // Each soon after the last, whatever ran between them.
+  Time failed_at_ = kLongAgo;
   std::string runner_trouble_;
   Time start_after_ = kLongAgo;
   Vitals vitals_;

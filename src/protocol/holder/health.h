@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <span>
 
+#include "protocol/lease/vigour.h"
 #include "protocol/records/record.h"
 #include "protocol/wire/status.h"
 
@@ -26,6 +27,7 @@ struct BackupHealth {
   HostId host;
   bool wanted = false;  // By the VM's goal.
   bool able = false;    // Its disk is prompt, and it is not leaving.
+  bool fresh = false;   // It has just said that it has processors to spare, and memory for this VM.
   Reach services;
 
   ReplicaState state = ReplicaState::unreachable;
@@ -51,6 +53,7 @@ struct OwnHealth {
   bool out_of_service = false;  // This host, or its replica.
   bool cannot_run = false;
   bool unwanted = false;  // It is leaving, or the goal has no place for it.
+  Vigour::Level vigour = Vigour::Level::fresh;
   Reach services;
   boost::container::small_vector<OutletHealth, 2> outlets;  // The VM's, or in a takeover all.
   bool members_need_change = false;

@@ -115,6 +115,7 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
     }
   }
   const bool asks = doubts_links || complaints_.has(Complaint::no_lease_store) ||
+                    present.own.vigour >= Vigour::Level::stalled ||
                     std::ranges::any_of(present.own.outlets, &OutletHealth::held_up);
   // Its HTTP outlets are named before it asks about them.
   for (const auto& [host, follower] : group_.followers()) {

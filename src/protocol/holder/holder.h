@@ -62,6 +62,7 @@ class Holder {
   struct Leaving {
     HostId heir;
     std::string why;
+    std::optional<Complaint> complaint;
     Time asked_at = kLongAgo;  // For the heir to prepare.
     std::optional<Time> warm_since;
     std::optional<VmRecord> claim;  // For the heir. Once sent it may land at any time.
@@ -75,6 +76,7 @@ class Holder {
   std::optional<Leaving> reason_to_leave();
   Health health();
   void consider_leaving();
+  bool takes_turn_to_leave();
   void check_lease_store();
   void keep_heir_close();
   void press_claim();

@@ -11,6 +11,8 @@ constexpr uint64_t kHeirBehind = 256 * KiB;
 constexpr Duration kCatchUp = 500ms;
 // Hand-overs that begin together wait for each other with their guests stopped, so a drain spaces them.
 constexpr Duration kSpacing = 5ms;
+// A starved host gives its heirs this long to feel each VM, and to say if they have had enough.
+constexpr Duration kReliefEvery = 250ms;
 constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
 constexpr Duration kLastCheckpoint = 500ms;
 // The backups are asked to make a claim that has been unanswered for this long.
@@ -59,7 +61,7 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   const Health present = health();
   if (present.own.cannot_run && !present.own.out_of_service) context_.runner_failed_at = now;
   if (auto verdict = complaints_.reason_to_hand_over(present, now))
-    return Leaving{verdict->heir, std::move(verdict->why)};
+    return Leaving{verdict->heir, std::move(verdict->why), verdict->complaint};
   if (const auto relay = complaints_.way_to_lease_store(present, now))
     context_.leases.detour().go_through(*relay);
   // Its own next takeover fetches a sound copy.
@@ -77,9 +79,10 @@ void Holder::consider_leaving() {
   if (!leaving_) return;
   if (leaving_->heir == context_.self()) return check_lease_store();
   if (now - leaving_->asked_at < timing::kRetry) return;
-  if (leaving_->asked_at == kLongAgo && context_.trouble.empty()) {
-    if (context_.next_handover > now) return;
-    context_.next_handover = std::max(context_.next_handover, now - timing::kTick) + kSpacing;
+  if (leaving_->asked_at == kLongAgo && !takes_turn_to_leave()) {
+    // Its turn may be many seconds away, and a holder that is leaving recruits no stand-in.
+    if (leaving_->complaint == Complaint::starved) leaving_.reset();
+    return;
   }
   leaving_->asked_at = now;
   // In a planned move the heir may first load the guest's memory, unless the guest is at risk or useless
@@ -90,6 +93,18 @@ void Holder::consider_leaving() {
                          std::ranges::none_of(kReasonsToHurry, has);
   const Route& route = group_.followers().at(leaving_->heir).promise->route;
   context_.send(leaving_->heir, Prepare{.route = route, .unhurried = unhurried});
+}
+
+bool Holder::takes_turn_to_leave() {
+  const Time now = context_.now();
+  if (!context_.trouble.empty() || leaving_->complaint == Complaint::choked) return true;
+  if (context_.next_handover > now) return false;
+  if (leaving_->complaint == Complaint::starved) {
+    if (context_.next_relief > now) return false;
+    context_.next_relief = now + kReliefEvery;
+  }
+  context_.next_handover = std::max(context_.next_handover, now - timing::kTick) + kSpacing;
+  return true;
 }
 
 // This host is to claim anew. Without the lease store it could not, so the VM is better left running.
@@ -109,6 +124,8 @@ void Holder::on(const HostId& from, const Prepared& prepared) {
   if (!leaving_ || leaving_->warm_since || from != leaving_->heir || !group_.feeder_for(from, prepared.route))
     return;
   leaving_->warm_since = context_.now();
+  // The heir may meanwhile have said that it shares the complaint.
+  if (leaving_->complaint) consider_leaving();
   advance();
 }
 

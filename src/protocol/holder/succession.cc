@@ -25,16 +25,18 @@ struct Rule {
 };
 
 // In the order of Complaint. When a service itself goes or returns, one host may merely notice first.
-constexpr std::array kRules{
-    Rule{500ms, "its backups reach each other much sooner than it reaches them"},
-    Rule{0s, "its disk has stalled, and of the backups it reaches only {}"},
-    Rule{0s, "its disk answers no reads"}, Rule{0s, "this host's replica is out of service"},
-    Rule{0s, "this host cannot run the guest"}, Rule{0s, "this host is leaving"},
-    // A disk that crawls catches up whenever the guest has been held for it.
-    Rule{1s, "this host's disk is slow", flow::kRemembered},
-    Rule{1500ms, "this host cannot reach the external service"},
-    Rule{3s, "its members need a change, and this host cannot reach the lease store"}};
-static_assert(kRules.size() == static_cast<size_t>(Complaint::no_lease_store) + 1);
+constexpr std::array kRules{Rule{500ms, "its backups reach each other much sooner than it reaches them"},
+                            Rule{0s, "its disk has stalled, and of the backups it reaches only {}"},
+                            Rule{0s, "its disk answers no reads"},
+                            Rule{0s, "this host's replica is out of service"},
+                            Rule{0s, "this host cannot run the guest"}, Rule{0s, "this host is leaving"},
+                            Rule{0s, "this host stands still again and again"},
+                            // A disk that crawls catches up whenever the guest has been held for it.
+                            Rule{1s, "this host's disk is slow", flow::kRemembered},
+                            Rule{1500ms, "this host cannot reach the external service"},
+                            Rule{3s, "its members need a change, and this host cannot reach the lease store"},
+                            Rule{2s, "this host is kept waiting for processors, and {} is not", 1s}};
+static_assert(kRules.size() == static_cast<size_t>(Complaint::starved) + 1);
 
 bool lets_go(Complaint complaint) { return complaint < Complaint::out_of_service; }
 
@@ -93,6 +95,11 @@ bool is_free_of(Complaint complaint, const Health& health, const BackupHealth& b
       return has_more_outlets(health.own, backup);
     case Complaint::no_lease_store:
       return backup.services.has_lease_store && has_holders_outlets(health.own, backup);
+    case Complaint::choked:
+    case Complaint::starved:
+      // Nothing forces this move, so it must not go to a host that would soon have to hand the VM on.
+      return backup.fresh && backup.wanted && backup.services.has_lease_store &&
+             has_holders_outlets(health.own, backup);
     default:
       return true;
   }
@@ -123,6 +130,10 @@ bool suffers(const Health& health, Complaint complaint) {
       return own.cannot_run;
     case Complaint::unwanted:
       return own.unwanted;
+    case Complaint::choked:
+      return own.vigour == Vigour::Level::choked;
+    case Complaint::starved:
+      return own.vigour >= Vigour::Level::starved;
     case Complaint::slow_disk:
       return has_slow_disk(health);
     case Complaint::no_outlet:
@@ -153,7 +164,7 @@ bool lingers(const Health& health, Complaint complaint) {
 std::optional<HostId> choose_heir(const Health& health, Complaint complaint) {
   // The hash spreads a host's VMs over its peers.
   const auto rank = [&](const BackupHealth& backup) {
-    return std::tuple(backup.wanted, backup.services.has_lease_store,
+    return std::tuple(backup.wanted, backup.services.has_lease_store, backup.fresh,
                       hash64(backup.host.value, health.vm.value));
   };
   const BackupHealth* best = nullptr;
@@ -196,7 +207,7 @@ std::optional<Complaints::Verdict> Complaints::reason_to_let_go(const Health& he
 }
 
 std::optional<Complaints::Verdict> Complaints::reason_to_hand_over(const Health& health, Time now) {
-  return judge(Complaint::out_of_service, Complaint::no_lease_store, health, now);
+  return judge(Complaint::out_of_service, Complaint::starved, health, now);
 }
 
 std::optional<HostId> Complaints::way_to_lease_store(const Health& health, Time now) const {
@@ -234,7 +245,7 @@ std::optional<Complaints::Verdict> Complaints::judge(Complaint first, Complaint 
     spell = Spell{spell ? spell->since + (now - spell->respite_since.value_or(now)) : now};
     if (now - spell->since < rule.borne_for) continue;
     if (const auto heir = choose_heir(health, complaint))
-      return Verdict{*heir, fmt::format(fmt::runtime(rule.words), *heir)};
+      return Verdict{*heir, fmt::format(fmt::runtime(rule.words), *heir), complaint};
   }
   return std::nullopt;
 }

@@ -18,9 +18,11 @@ enum class Complaint : uint8_t {
   out_of_service,
   cannot_run,
   unwanted,
+  choked,
   slow_disk,
   no_outlet,
   no_lease_store,
+  starved,
 };
 
 // The backup that would do best without this complaint, if any would do better than the holder.
@@ -39,6 +41,7 @@ class Complaints {
   struct Verdict {
     HostId heir;
     std::string why;
+    Complaint complaint;
   };
 
   std::optional<Verdict> reason_to_let_go(const Health& health, Time now);
@@ -56,7 +59,7 @@ class Complaints {
 
   std::optional<Verdict> judge(Complaint first, Complaint last, const Health& health, Time now);
 
-  std::array<std::optional<Spell>, static_cast<size_t>(Complaint::no_lease_store) + 1> spells_;
+  std::array<std::optional<Spell>, static_cast<size_t>(Complaint::starved) + 1> spells_;
 };
 
 }  // namespace keel

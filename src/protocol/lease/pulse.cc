@@ -5,8 +5,6 @@ namespace {
 
 // Beats outlast their use, so that a VM which comes straight back finds the path's record unbroken.
 constexpr Duration kLinger = 10s;
-// A busy machine, or a busy hypervisor, keeps the pulse's thread waiting for less than this.
-constexpr Duration kStarved = 4 * timing::kBeat;
 // Hosts read 512 bytes of a datagram.
 constexpr size_t kInvitationsInBeat = 10;
 
@@ -101,11 +99,14 @@ void Pulse::examine_all(Time now) {
 Pulse::Ticked Pulse::tick(Time now) {
   const std::scoped_lock lock(mutex_);
   const Duration since = now - std::exchange(ticked_at_, now);
-  if (life_ && since < -kLongAgo.time_since_epoch()) strain_.note_pulse(policy_, since, now);
+  if (life_ && since < -kLongAgo.time_since_epoch()) {
+    strain_.note_pulse(policy_, since, now);
+    vigour_.note_pulse(since, now);
+  }
   // Time in which this thread did not run is no evidence against another host, which may have stalled too.
   const Duration listened = std::min(since, 2 * timing::kBeat);
   const bool beating = life_ && now + timing::kShortestLease < hung_at_;
-  const bool was_held_up = since > kMissedBeat && since < kStarved;
+  const bool was_held_up = since > kMissedBeat && since < kPulseStall;
   examine_all(now);
   Ticked ticked;
   for (auto& [host, path] : paths_) {
@@ -175,7 +176,10 @@ Pulse::Summary Pulse::summary(Time now) const {
 
 void Pulse::tell(Life own, Peers& peers, Time now) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(life_, own)) strain_.note_node(policy_, now - progress_at_, now);
+  if (std::exchange(life_, own)) {
+    strain_.note_node(policy_, now - progress_at_, now);
+    vigour_.note_node(now - progress_at_, now);
+  }
   progress_at_ = now;
   hung_at_ = now + std::clamp(strain_.length(policy_, now), timing::kHung, timing::kLongestLease);
   for (const auto& [host, path] : paths_) peers[host].pulse = status_of(path);
@@ -192,6 +196,11 @@ size_t Pulse::just_gone(Time now) const {
     return named.second.chart.has_just_gone(ticked_at_) &&
            now - named.second.needed_at < timing::kLongestLease;
   });
+}
+
+Vigour Pulse::vigour(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  return vigour_.read(now);
 }
 
 Duration Pulse::wanted(const Path& path, Time now) const {

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "protocol/lease/length.h"
+#include "protocol/lease/vigour.h"
 #include "protocol/peers.h"
 #include "protocol/ports/evidence.h"
 
@@ -44,7 +45,8 @@ class Pulse {
   void tell(Life own, Peers& peers, Time now);  // On each tick, which shows that the daemon makes progress.
   void note_carried(uint64_t bytes, Time now);  // Of data, to or from other hosts.
   size_t just_gone(Time now) const;             // How many hosts have stopped beating a moment ago.
-  Duration ask(const HostId& host, Time now);   // The length to ask of that host. It also starts the beats.
+  Vigour vigour(Time now) const;
+  Duration ask(const HostId& host, Time now);  // The length to ask of that host. It also starts the beats.
   // The two backups of each VM that this host holds. A VM runs while either of them grants a lease, and fails
   // over only once both leases have ended. So one path's past is no reason for a longer lease than any of its
   // partners has.
@@ -108,6 +110,7 @@ class Pulse {
   Time ticked_at_ = kLongAgo;
   Time hung_at_ = kLongAgo;  // If it makes no more progress.
   Strain strain_;
+  VigourGauge vigour_;
   LinkLoad load_;
   Time grants_end_ = kLongAgo;
   EvidenceKeeper* evidence_ = nullptr;

@@ -12,8 +12,9 @@ constexpr Duration kWorstHolds = 3s;
 constexpr Duration kStoreTestEvery = 150ms;
 constexpr Duration kStoreTestHolds = 500ms;
 constexpr const char* kNeverWritten = "/keel/never-written";
-constexpr Duration kGreetEvery = 10s;    // Well before an idle connection is closed.
-constexpr Duration kBetweenLosses = 5s;  // Hosts that come and go must not hold up repairs for good.
+constexpr Duration kGreetEvery = 10s;     // Well before an idle connection is closed.
+constexpr Duration kBetweenLosses = 5s;   // Hosts that come and go must not hold up repairs for good.
+constexpr Duration kOutletLost = 1500ms;  // A starved host, or one on a bad link, gets its answers late.
 constexpr int kTicksInMean = 8;
 constexpr uint64_t kBulk = 2 * kBallast;
 
@@ -53,6 +54,7 @@ bool Heartbeats::tick() {
   const Duration late = now - std::exchange(ticked_at_, now).value_or(now) - timing::kTick;
   lateness_ += (std::clamp(late, Duration{}, timing::kHeartbeat) - lateness_) / kTicksInMean;
   context_.ports.pulse.tell(context_.life, context_.peers, now);
+  context_.vigour = context_.ports.pulse.vigour(now);
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) extend_lease(*vm->holder());
   }
@@ -70,11 +72,14 @@ bool Heartbeats::tick() {
   std::map<HostId, Heartbeat> heartbeats;
   Pulse::Pairs backups;
   std::set<HostId> siblings;
+  guests_memory_ = 0;
   for (const auto& [id, vm] : vms_) {
+    if (vm->holder() != nullptr)
+      guests_memory_ += uint64_t{vm->replica().meta().sizes.memory_pages} * kPageSize;
     if (vm->holder() != nullptr) add_backups(backups, vm->holder()->group().record(), context_.self());
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
     if (vm->holder() != nullptr) bulk_flows += bulk_flows_of(vm->holder()->group(), context_.self());
-    if (vm->holder() == nullptr) check_siblings(vm->replica());
+    if (vm->holder() == nullptr) check_siblings(vm->replica(), heartbeats);
     if (vm->holder() == nullptr) note_siblings(vm->replica(), siblings);
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
@@ -84,7 +89,9 @@ bool Heartbeats::tick() {
   context_.ports.pulse.note_partners(backups, now);
   time_links(heartbeats, stalled);
   if (now - store_doubted_at_ < timing::kLongestLease) test_store();
+  const OutletNames lost = lost_outlets();
   for (auto& [host, heartbeat] : heartbeats) {
+    heartbeat.lost_outlets = lost;
     heartbeat.sent_at = now;
     heartbeat.mine = context_.life;
     heartbeat.yours = context_.peers[host].life;
@@ -103,14 +110,17 @@ bool Heartbeats::tick() {
 }
 
 // A holder on a bad link may get only one question through, so the answer must be ready.
-void Heartbeats::check_siblings(const Replica& replica) {
+void Heartbeats::check_siblings(const Replica& replica, std::map<HostId, Heartbeat>& heartbeats) {
   const Duration unheard = context_.now() - replica.grants().renewed_at();
   const bool ails = replica.grants().holders_condition() >= Condition::ailing;
   if (!ails && (unheard < 2 * timing::kHeartbeat || unheard > timing::kLongestLease)) return;
   const VmRecord* record = context_.directory.find(replica.meta().name);
   if (record == nullptr) return;
   for (const Member& member : record->members) {
-    if (member.host != record->holder) checked_at_[member.host] = context_.now();
+    if (member.host == record->holder) continue;
+    checked_at_[member.host] = context_.now();
+    if (ails && member.host != context_.self())
+      heartbeats.try_emplace(member.host);  // To learn its distance.
   }
   if (replica.granted_until() <= context_.now()) return;
   store_doubted_at_ = context_.now();
@@ -129,10 +139,26 @@ void Heartbeats::check_outlets_of_the_ailing() {
       ping(outlet, true);
       return !pings_[outlet].unanswered_since;
     };
-    for (const std::string& outlet : context_.ports.outlets.names()) peer.outlets_in_reach &= answers(outlet);
+    for (const std::string& outlet : context_.ports.outlets.names())
+      peer.outlets_in_reach &= answers(outlet) || std::ranges::count(lost_outlets_[host], outlet) > 0;
     for (const std::string& outlet : http_outlets_[host])
       peer.outlets_in_reach &= context_.ports.outlets.for_calls(outlet) != nullptr && answers(outlet);
   }
+}
+
+OutletNames Heartbeats::lost_outlets() const {
+  OutletNames lost;
+  for (const auto& [outlet, silence] : outlets()) {
+    if (silence > kOutletLost) lost.push_back(outlet);
+  }
+  return lost;
+}
+
+// The rest is for the VMs that it may inherit.
+uint64_t Heartbeats::memory_to_offer() const {
+  const uint64_t most = context_.config.memory_bytes / 4 * 3;
+  const bool is_fresh = context_.ports.pulse.vigour(context_.now()).level == Vigour::Level::fresh;
+  return is_fresh ? most - std::min(guests_memory_, most) : 0;
 }
 
 // A holder that lets go cannot go on again without the lease store, so it must not rely on an old answer, nor
@@ -232,11 +258,13 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
                          .lease_store_reachable = context_.leases.reachable() && context_.leases.in_service(),
                          .terms = grant_pulse(context_, from, heartbeat.mine, heartbeat.wanted),
                          .disk_stalled = context_.disk_stalled(),
-                         .clock = context_.read_clock()};
+                         .clock = context_.read_clock(),
+                         .memory_offered = memory_to_offer()};
   for (const std::string& outlet : heartbeat.check_outlet ? context_.ports.outlets.names() : OutletNames{}) {
     if (reaches(outlet)) answer.reachable_outlets.push_back(outlet);
   }
   http_outlets_[from] = heartbeat.check_http_outlets;
+  lost_outlets_[from] = heartbeat.lost_outlets;
   for (const std::string& outlet : heartbeat.check_http_outlets) {
     if (heartbeat.check_outlet && context_.ports.outlets.for_calls(outlet) != nullptr && reaches(outlet))
       answer.reachable_outlets.push_back(outlet);
@@ -287,6 +315,7 @@ void Heartbeats::on(const HostId& from, const HeartbeatAnswer& answer) {
     peer.heard_hosts = answer.heard_hosts;
     peer.delays = answer.delays;
     peer.clock = answer.clock;
+    peer.memory_offered = answer.memory_offered;
     peer.link.heartbeat_answered(answer.sent_at, context_.now());
   }
   for (const Renewal& renewal : answer.granted) {

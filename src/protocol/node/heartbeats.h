@@ -45,7 +45,9 @@ class Heartbeats {
   bool compare_lives(const HostId& from, Life theirs, Life mine);
   static void extend_lease(Holder& holder);
   void time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled);
-  void check_siblings(const Replica& replica);
+  void check_siblings(const Replica& replica, std::map<HostId, Heartbeat>& heartbeats);
+  OutletNames lost_outlets() const;
+  uint64_t memory_to_offer() const;
   void check_outlets_of_the_ailing();
   void note_siblings(const Replica& replica, std::set<HostId>& siblings) const;
   void stay_in_touch(const HostId& sibling, std::map<HostId, Heartbeat>& heartbeats);
@@ -67,8 +69,10 @@ class Heartbeats {
   std::map<HostId, Worst> worst_;       // The longest recent wait for each, while a holder was asking.
   std::map<HostId, Time> greeted_at_;
   std::map<HostId, OutletNames> http_outlets_;  // That each holder last named.
-  Time store_doubted_at_ = kLongAgo;            // When a holder last seemed about to need this host to claim.
-  Time store_writable_until_ = kLongAgo;        // By the latest test of the lease store.
+  std::map<HostId, OutletNames> lost_outlets_;  // Likewise.
+  uint64_t guests_memory_ = 0;
+  Time store_doubted_at_ = kLongAgo;      // When a holder last seemed about to need this host to claim.
+  Time store_writable_until_ = kLongAgo;  // By the latest test of the lease store.
   Time next_store_test_ = kLongAgo;
   std::map<HostId, Offset> offsets_;
   Lifetime life_;

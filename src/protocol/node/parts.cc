@@ -348,7 +348,8 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
     status.program->arguments.reset();
     status.program->environment.clear();
   }
-  report.runner_fails = context.now() < context.runner_failed_at + kDistrustRunner;
+  report.runner_fails = context.now() < context.runner_failed_at + kDistrustRunner ||
+                        context.vigour.level >= Vigour::Level::starved;
   for (const auto& [id, replica] : removing_) {
     if (only_vm.empty() || replica.name == only_vm) report.replicas.push_back(replica);
   }

@@ -139,9 +139,11 @@ void Vm::on(const HostId& from, const Ask& ask) {
                          (replica_.meta().promised == released_ ||
                           (record()->holder == context_.self() && record()->generation == released_));
   const bool let_go = !holder_silent() && !holder_ && !offer_ && held_last;
+  // An older host would rank the members differently, and each might then wait for the other.
+  const bool starved = context_.vigour.level >= Vigour::Level::starved && context_.level() >= kTenthLevel;
   context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(),
                                 holder_silent() || watchdog_.holder_sick() || let_go, able() && !let_go,
-                                replica_.freshness(), replica_.suspect()});
+                                replica_.freshness(), replica_.suspect(), starved});
   if (const VmRecord* known = record(); known != nullptr && !holder_) watchdog_.on_asked(from, *known);
 }
 

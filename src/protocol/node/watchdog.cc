@@ -52,7 +52,8 @@ void Watchdog::lose_quorum() {
   if (std::exchange(others_served_by_, std::nullopt)) quorum_.renew();
 }
 
-// Where all links are narrow, a holder's own VMs could be what fills its link. A sounding shows that.
+// Where all links are narrow, a holder's own VMs could be what fills its link. A sounding shows that,
+// by how much longer it takes than a heartbeat.
 bool Watchdog::backups_would_do_better(const VmRecord& record) const {
   const Time now = context_.now();
   const HostId& holder = local_.meta().promised_to;
@@ -61,7 +62,7 @@ bool Watchdog::backups_would_do_better(const VmRecord& record) const {
     const Peer& peer = context_.peers[member.host];
     return member.host == holder ||
            (peer.pulse.condition == Condition::well && now - peer.link.echoed_at() < flow::kAbsent &&
-            peer.link.delay(now) < LinkLoad::kRoomySounding);
+            peer.link.delay(now) < peer.link.round_trip() + LinkLoad::kRoomySounding);
   };
   return record.members.size() == kReplicas && std::ranges::all_of(record.members, is_fit) &&
          context_.peers[holder].outlets_in_reach && context_.leases.reachable();
@@ -176,7 +177,7 @@ bool Watchdog::should_claim(const VmRecord& record) {
   }
   // The hash spreads a dead host's VMs over their backups.
   const auto merit = [&](const HostId& host, const AskAnswer& answer) {
-    return std::tuple(answer.freshness.whole, answer.able, answer.freshness,
+    return std::tuple(answer.freshness.whole, answer.able, !answer.starved, answer.freshness,
                       hash64(host.value, record.id.value));
   };
   // Whatever the others still hear from this host's earlier life is only late.

@@ -89,6 +89,7 @@ struct Heartbeat {
   std::string beat_key;  // Signs the sender's datagrams to the receiver. The transport fills it in.
   std::vector<HostId> check_hosts;
   std::vector<std::string> check_http_outlets;  // No host tries those unasked.
+  std::vector<std::string> lost_outlets;        // They have not answered its sender for a while.
 };
 
 // How long a host's answers to soundings take.
@@ -111,6 +112,7 @@ struct HeartbeatAnswer {
   std::vector<HostId> heard_hosts;  // Of those that it was asked to check.
   std::vector<HostDelay> delays;    // Likewise, if they have just answered one.
   ClockReading clock;
+  uint64_t memory_offered = 0;  // For the guests of starved hosts. None unless it is fresh (lease/vigour.h).
 };
 
 // Shows that the data path works. Its echo returns on the control path.
@@ -139,6 +141,7 @@ struct AskAnswer {
   bool able = false;
   Freshness freshness;
   bool suspect = false;
+  bool starved = false;
 };
 
 // Asks for a promise of the record's generation. A host with no replica of the VM makes an empty one,

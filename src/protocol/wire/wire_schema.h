@@ -154,16 +154,16 @@ KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vm
 
 // Messages. One without fields needs no line of its own.
 KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, check_outlet), (6, wanted),
-            (7, beat_key), (70, check_hosts), (280, check_http_outlets));
+            (7, beat_key), (70, check_hosts), (280, check_http_outlets), (930, lost_outlets));
 KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), (5, able),
             (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key), (70, disk_stalled),
-            (71, heard_hosts), (130, delays), (280, clock));
+            (71, heard_hosts), (130, delays), (280, clock), (931, memory_offered));
 KEEL_FIELDS(Sounding, (1, sent_at), (2, echo), (3, ballast));
 KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last),
             (313, invitations), (690, has_no_excuse), (691, loaded));
 KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
 KEEL_FIELDS(AskAnswer, (1, vm), (2, asked_at), (3, replica), (4, holder_silent), (5, able), (6, freshness),
-            (7, suspect));
+            (7, suspect), (932, starved));
 KEEL_FIELDS(Fence, (1, record), (2, sent_at), (3, released), (4, seating));
 KEEL_FIELDS(Promise, (1, route), (2, sent_at), (3, freshness), (4, log), (5, earlier_leases), (6, suspect),
             (20, terms), (21, seating));
