@@ -8,13 +8,15 @@ Found by a developer (a model), by reading.
 
 **Fix.** The relay's resets are bare unless the peer is known to have aborted. To know that, it puts a socket filter in front of bare resets while its FIN is on its way, which needs no privilege.
 A reset that comes through is the peer's. If Linux's count of dropped segments rises, the filter goes, and the repeated FIN brings the bare reset again.
-A reset that came before the FIN left is no loss, as by address.
+A reset that came before the FIN left the relay is no loss, like one that comes before the close by address.
 
 | Option | Why not |
 |---|---|
 | Always a bare reset | A bank that answers and then aborts, as some proxies do, would hold every job |
 | A bare reset for any failure after the shutdown | Linux delays the ACK of a FIN, and ignores the ACK in a reset. So a bank that reads the end and then aborts would hold every job |
 | Keep the filter for the connection's life | Nothing wakes the relay for a dropped segment, so every socket would have to be polled |
+
+**What is left.** A reviewer (a model) noted that the program may have closed by then, while its FIN waits for a commit or for the tunnel. Linux does not tell the relay which kind such a reset was, and to count them all is the first option above.
 
 **Cost.** Four more system calls at each connection's end. A bare reset that meets the FIN reaches the guest one retransmission later.
 

@@ -20,4 +20,6 @@ While a host reaches etcd only through one of 0.7.0, it makes no such change.
 
 **What is left.** A declaration and a concurrency are in the VM's state, not in etcd. The holder checks just before it makes one, so the later command would have to take over and plan while that one answer from etcd is on its way.
 
-**Test.** `test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken`.
+**A mistake on the way,** which a reviewer (a model) found. A swap's success was judged by the record's content, so a change that changed nothing was confirmed though its condition had failed, and fenced nothing.
+
+**Tests.** `test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken`, and `Fencing.AChangeWhoseConditionFailsIsNotConfirmedThoughItChangesNothing`.

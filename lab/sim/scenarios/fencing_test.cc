@@ -116,6 +116,22 @@ TEST_F(Fencing, AChangeThatTimedOutDoesNotLandAfterAContraryOneThatChangedNothin
   EXPECT_TRUE(vm().record().goal.run);
 }
 
+TEST_F(Fencing, AChangeWhoseConditionFailsIsNotConfirmedThoughItChangesNothing) {
+  const auto fence_if = [&](Entry condition) {
+    std::optional<bool> made;
+    D.node().change_goal(
+        "vm", [](const VmRecord& record) { return record.goal; },
+        [&](const Result<VmRecord>& now) { made = now.has_value(); }, true, {std::move(condition)});
+    EXPECT_TRUE(within(10s, [&] { return made.has_value(); }));
+    return made == true;
+  };
+  const Revision before = vm().record().revision;
+  EXPECT_FALSE(fence_if({.key = "/keel/missing", .revision = 1}));
+  EXPECT_EQ(vm().record().revision, before);
+  EXPECT_TRUE(fence_if({.key = "/keel/missing"}));
+  EXPECT_GT(vm().record().revision, before);
+}
+
 TEST_F(Fencing, TheBankIsRestoredToAnEarlierState) {
   const size_t backup = world.bank.log().size();
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(answered(settle(), kPromptly));

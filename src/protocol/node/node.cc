@@ -56,7 +56,8 @@ void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& cha
   const auto swapped = [=, &directory](const Result<VmRecord>& now) {
     if (!now) return done(now);
     // A move to the holder is no change of the goal, and means something else under another holder.
-    if (now->id != next.id || now->goal != next.goal ||
+    // The same revision means that a condition has failed, and nothing is fenced.
+    if (now->id != next.id || now->goal != next.goal || now->revision == seen.revision ||
         (next.goal == seen.goal && now->holder != next.holder))
       return swap_goal(directory, *now, change, fences, conditions, tries - 1, done);
     directory.announce(seen, *now);
