@@ -35,17 +35,20 @@ class Pool {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
     }
-    wake_.notify_all();
-    for (std::thread& thread : threads_) thread.join();
+    for (Worker& worker : workers_) worker.wake.notify_one();
+    for (Worker& worker : workers_) worker.thread.join();
   }
 
   void run(Workers::Task task, Workers::Task then) {
     std::unique_lock lock(mutex_);
     jobs_.push_back({std::move(task), std::move(then)});
-    const bool short_handed = jobs_.size() > idle_;
+    Worker* const idler = idle_.empty() ? nullptr : idle_.back();
+    std::erase(idle_, idler);
     lock.unlock();
-    if (short_handed && threads_.size() < most_threads_) threads_.emplace_back([this] { work(); });
-    wake_.notify_one();
+    if (idler != nullptr) return idler->wake.notify_one();
+    if (workers_.size() == most_threads_) return;
+    Worker& worker = workers_.emplace_back();
+    worker.thread = std::thread([this, &worker] { work(worker); });
   }
 
  private:
@@ -54,13 +57,20 @@ class Pool {
     Workers::Task then;
   };
 
-  void work() {
+  struct Worker {
+    std::condition_variable wake;
+    std::thread thread;
+  };
+
+  void work(Worker& self) {
     pthread_setname_np(pthread_self(), name_);
     std::unique_lock lock(mutex_);
     while (true) {
-      ++idle_;
-      wake_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
-      --idle_;
+      while (!stopping_ && jobs_.empty()) {
+        idle_.push_back(&self);
+        self.wake.wait(lock);
+        std::erase(idle_, &self);
+      }
       if (stopping_) return;
       Job job = std::move(jobs_.front());
       jobs_.pop_front();
@@ -76,12 +86,11 @@ class Pool {
   const char* const name_;
   const size_t most_threads_;
   const bool urgent_;  // A worker may run the callback itself, if the core lets it, which saves a wake-up.
-  std::vector<std::thread> threads_;
+  std::list<Worker> workers_;
 
   std::mutex mutex_;
-  std::condition_variable wake_;
   std::deque<Job> jobs_;
-  size_t idle_ = 0;
+  std::vector<Worker*> idle_;  // The last has slept least, and may still have its caches.
   bool stopping_ = false;
 };
 
