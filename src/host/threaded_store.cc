@@ -47,7 +47,8 @@ class ThreadedStore final : public DiskStore {
     boost::asio::post(thread_.executor(), [this, vm, through] { store_->hurry(vm, through); });
   }
   void apply(VmId vm, const Checkpoint& checkpoint, Done done) override {
-    pass(&Store::apply, std::move(done), vm, checkpoint);
+    if (done) return pass(&Store::apply, std::move(done), vm, checkpoint);
+    boost::asio::post(thread_.executor(), [this, vm, checkpoint] { store_->apply(vm, checkpoint, {}); });
   }
   void read_state(VmId vm, Callback<Bytes> done) override { pass(&Store::read_state, std::move(done), vm); }
   void read_pages(VmId vm, Space space, std::vector<uint32_t> pages, Callback<Bytes> done) override {

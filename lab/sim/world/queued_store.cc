@@ -10,7 +10,9 @@ void QueuedStore::append(VmId vm, const Checkpoint& checkpoint, Done done) {
 void QueuedStore::apply(VmId vm, const Checkpoint& checkpoint, Done done) {
   const uint64_t bytes = std::max<uint64_t>(checkpoint.size(), checkpoint.unpacked_size);
   if (queue_) queue_->checkpoint_bytes += bytes;
-  inner_.apply(vm, checkpoint, buffered(bytes, std::move(done)));
+  inner_.apply(vm, checkpoint,
+               buffered(
+                   bytes, done ? std::move(done) : [] {}));
 }
 
 Store::Done QueuedStore::enqueue(uint64_t bytes, Duration allowance, Waiting& waiting, Done done) {

@@ -118,7 +118,7 @@ class Store {
   virtual void hurry(VmId vm, CheckpointNumber through) = 0;
 
   // Writes the next durable, committed checkpoint to the images. After `done`, readers of the files see
-  // it. A crash may undo that, and then the checkpoint is back in the recovered log.
+  // it. A crash may undo that, and then the checkpoint is back in the recovered log. `done` may be empty.
   virtual void apply(VmId vm, const Checkpoint& checkpoint, Done done) = 0;
 
   // Reading. Pages are checked against their sums (Errc::corrupt), except any that a logged checkpoint

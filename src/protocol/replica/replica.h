@@ -134,7 +134,7 @@ class Replica {
   void apply_committed();
   bool snapshots_allow(CheckpointNumber last);
   void drop_snapshots();
-  void on_applied(const Checkpoint& checkpoint);
+  void on_applied(CheckpointNumber through, uint64_t bytes);
   void restart_log(Position base);
   bool in_pass(const HostId& from, const Route& route, uint64_t pass);
   void confirm_copy_step(const HostId& to, uint64_t step);

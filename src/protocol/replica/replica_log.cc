@@ -6,6 +6,7 @@ namespace {
 
 // The holder paces its guest by what is applied, so it hears of this much without asking.
 constexpr uint64_t kReportAppliedBytes = 256 * KiB;
+constexpr uint64_t kAppliedRun = kReportAppliedBytes / 2;
 constexpr Duration kKeepApplied = 5s;
 
 }  // namespace
@@ -128,19 +129,24 @@ void Replica::apply_committed() {
   const CheckpointNumber oldest_pages = pages_due_.empty() ? committed_ : *pages_due_.begin();
   const CheckpointNumber last = std::min({committed_, durable_, oldest_pages});
   if (!takes_log() || !snapshots_allow(last)) return;
-  while (takes_log() && applying_ < last) {
+  for (uint64_t run = 0; takes_log() && applying_ < last;) {
     const Checkpoint& checkpoint = log_.at(++applying_);
     if (on_applying) on_applying(checkpoint);
     context_.ports.observer.applying(meta_.vm, log_.position(applying_ - 1), checkpoint);
-    context_.ports.store.apply(meta_.vm, checkpoint,
-                               applies_.guard([this, checkpoint] { on_applied(checkpoint); }));
+    // The store keeps their order, so one answer does for a run of them.
+    run += checkpoint.size();
+    Store::Done done;
+    if (applying_ == last || !takes_log() || run >= kAppliedRun)
+      done = applies_.guard(
+          [this, through = applying_, bytes = std::exchange(run, 0)] { on_applied(through, bytes); });
+    context_.ports.store.apply(meta_.vm, checkpoint, std::move(done));
   }
 }
 
-void Replica::on_applied(const Checkpoint& checkpoint) {
-  applied_ = checkpoint.position.number;
+void Replica::on_applied(CheckpointNumber through, uint64_t bytes) {
+  applied_ = through;
   ++work_done_;
-  unreported_bytes_ += checkpoint.size();
+  unreported_bytes_ += bytes;
   log_.forget_through(std::min(applied_, keep_after_));
   if (last_answer_ && (applied_ == log_.last().number || unreported_bytes_ >= kReportAppliedBytes)) {
     auto& [holder, answer] = *last_answer_;
