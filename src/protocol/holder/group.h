@@ -54,6 +54,7 @@ class Group {
   void append(Bytes guest, Bytes devices, Haste haste);
   // Advances the commit point to what a quorum holds. `each` sees every newly committed checkpoint.
   void commit(const std::function<void(CheckpointNumber)>& each);
+  bool can_commit() const { return quorum_vote() > feed_.committed; }
   void tell_commit();
   void note_answered() { feed_.answered_at = context_.now(); }
   void leave_convoy();  // Sends now whatever no replica has been sent.

@@ -52,6 +52,15 @@ void Holder::on_promise() {
   advance();
 }
 
+// Two of a checkpoint's three answers commit nothing. Unless they also make room for the guest, or matter to
+// a change of holder, the primary has nothing to do about them.
+void Holder::on(Feeder& feeder, const Appended& appended) {
+  const bool is_routine = !takeover_ && !leaving_ && feeder.vote() && appended.applied <= feeder.applied() &&
+                          group_.log().bytes_after(group_.committed()) < flow::kCheapEpoch;
+  feeder.on(appended);
+  if (!is_routine || group_.can_commit()) advance();
+}
+
 void Holder::advance() {
   if (takeover_) {
     if (const auto going = finish_takeover(); !going) {

@@ -25,9 +25,10 @@ class Holder {
   Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
          Duration patience, Hooks hooks);
 
-  // These two may end the holder.
+  // These three may end the holder.
   void tick();
   void advance();
+  void on(Feeder& feeder, const Appended& appended);
 
   // Protected, with all of its log applied everywhere, and no reason to change.
   bool at_rest() const;

@@ -66,6 +66,7 @@ class Vm {
     }
     Feeder* feeder = holder_ ? holder_->group().feeder_for(from, answer.route) : nullptr;
     if (feeder == nullptr) return;
+    if constexpr (std::is_same_v<Answer, Appended>) return holder_->on(*feeder, answer);
     feeder->on(answer);
     holder_->advance();
   }
