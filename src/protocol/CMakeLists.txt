@@ -48,6 +48,7 @@ keel_library(keel_protocol
     devices/streams.cc
     devices/used_numbers.cc
     devices/waiting_clients.cc
+    flow/convoy.cc
     flow/link.cc
     flow/outputs_first.cc
     flow/path.cc

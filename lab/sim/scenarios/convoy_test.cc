@@ -1,4 +1,5 @@
 // A busy host feeds one backup late, to share its packets and syncs with other VMs.
+#include "protocol/flow/convoy.h"
 #include "protocol/timing.h"
 #include "sim/scenarios/scenario.h"
 
@@ -35,6 +36,16 @@ TEST_P(BusyHost, ABackupThatGoesSilentDelaysNoCommitBeyondTheConvoysWait) {
 
 // No delay of the bank's can hide a wait for the next tick here.
 TEST_P(BusyHost, NorAReply) { silence_a_backup(Order::Kind::echo); }
+
+// Every commit then waits for the spare, which must not teach the host to wait longer.
+TEST_F(BusyHost, ItsOwnSlowDiskDoesNotLengthenTheConvoysWait) {
+  for (Host& host : world.hosts) host.disk.set_latency(100us);
+  launch("other", {A.name, B.name, C.name});
+  Duration usual{};
+  for (int round = 0; round < 20; ++round) usual = std::max(usual, ask_together(Order::Kind::echo));
+  A.disk.set_latency(100ms);
+  for (int round = 0; round < 100; ++round) EXPECT_LT(ask_together(Order::Kind::echo), usual + 4ms) << round;
+}
 
 TEST_F(BusyHost, AReplyDoesNotWaitForTheConvoy) {
   for (Host& host : world.hosts) host.disk.set_latency(100us);
@@ -94,6 +105,13 @@ TEST_F(Convoys, OnlyAmongBusyNeighboursDoesASwapGoToOneBackupFirst) {
   A.lose_power();
   EXPECT_TRUE(answered(settle({&B}), kPromised));
   EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Convoys, TheyGoOnWhenAllCommitsAreSlow) {
+  launch("neighbour", {A.name, D.name, E.name});
+  for (Host& host : world.hosts) host.disk.set_latency(2ms);
+  wait(1s);
+  EXPECT_GT(longest_lead(), Convoy::kMostPatience);
 }
 
 }  // namespace

@@ -45,10 +45,10 @@ TEST_F(ConvoyTest, EachReminderComesAtItsOwnTime) {
   const auto second = remind('b');
   ring();
   EXPECT_EQ(overdue, "a");
-  EXPECT_EQ(time, began + Convoy::kPatience);
+  EXPECT_EQ(time, began + Convoy::kLeastPatience);
   ring();
   EXPECT_EQ(overdue, "ab");
-  EXPECT_EQ(time, began + 1ms + Convoy::kPatience);
+  EXPECT_EQ(time, began + 1ms + Convoy::kLeastPatience);
   EXPECT_FALSE(alarm);
 }
 
@@ -63,6 +63,18 @@ TEST_F(ConvoyTest, ADroppedReminderNeitherComesNorNeedsAnAlarmOfItsOwn) {
   const auto third = remind('c');
   ring();
   EXPECT_EQ(overdue, "c");
+}
+
+TEST_F(ConvoyTest, PatienceIsTwiceTheUsualPassageWithinItsBounds) {
+  const auto after_many = [this](Duration passage) {
+    for (int count = 0; count < 1000; ++count) convoy.note_passage(passage);
+    return to_ms(convoy.patience());
+  };
+  EXPECT_NEAR(after_many(4ms), 8, 0.01);
+  EXPECT_EQ(after_many(1s), to_ms(Convoy::kMostPatience));
+  EXPECT_EQ(after_many(1ms), to_ms(Convoy::kLeastPatience));
+  convoy.note_passage(1s);
+  EXPECT_EQ(convoy.patience(), Convoy::kLeastPatience) << "one stall is no load";
 }
 
 }  // namespace

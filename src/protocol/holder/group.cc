@@ -165,13 +165,17 @@ void Group::append(Bytes guest, Bytes devices, Haste haste) {
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
   if (haste != Haste::none) feed_.last_output = position.number;
   if (!held_from_) held_from_ = position.number;
-  if (!context_.convoy.has_company(record_.id) || log_.bytes_after(*held_from_ - 1) >= Convoy::kMostHeld)
+  const uint64_t unsent = log_.bytes_after(unsent_from_.value_or(position.number) - 1);
+  if (!context_.convoy.has_company(record_.id) || (haste == Haste::none && unsent >= Convoy::kMostUnsent))
     haste = Haste::all;
   for (auto& [host, follower] : followers_) {
     if (follower.feeder) follower.feeder->hold_last();
   }
   if (haste == Haste::none) return void(unsent_from_ = unsent_from_.value_or(position.number));
   const Feeder* spare = haste == Haste::majority ? spare_backup() : nullptr;
+  if (spare != nullptr &&
+      log_.bytes_after(*held_from_ - 1) >= Convoy::most_held(context_.paths[spare_].window()))
+    spare = nullptr;
   if (spare != nullptr) awaited_.emplace_back(position.number, context_.convoy.remind([this] { release(); }));
   release(spare);
 }
@@ -191,7 +195,7 @@ void Group::release(const Feeder* spare) {
 }
 
 // The backup that a commit can do without. One that falls behind becomes the spare, and stays so until the
-// other does. So a slow or dead one delays only a single checkpoint, by Convoy::kPatience.
+// other does. So a slow or dead one delays only a single checkpoint, by the convoy's patience.
 const Feeder* Group::spare_backup() {
   const Member* chosen = nullptr;
   const Feeder* spare = nullptr;
@@ -222,7 +226,16 @@ void Group::commit(const std::function<void(CheckpointNumber)>& each) {
   if (held <= feed_.committed) return;
   while (feed_.committed < *held) each(++feed_.committed);
   pump();
-  while (!awaited_.empty() && awaited_.front().first <= feed_.committed) awaited_.pop_front();
+  for (; !awaited_.empty() && awaited_.front().first <= feed_.committed; awaited_.pop_front()) {
+    // Counted from each sending, or a wait for the spare would lengthen the next.
+    Duration longest{};
+    for (const auto& [host, follower] : followers_) {
+      if (const auto passage =
+              follower.feeder ? follower.feeder->passage(awaited_.front().first) : std::nullopt)
+        longest = std::max(longest, passage->durable_at - passage->sent_at);
+    }
+    context_.convoy.note_passage(longest);
+  }
   note_lone_commit();
 }
 
