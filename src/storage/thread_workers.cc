@@ -19,7 +19,7 @@ namespace keel::storage {
 namespace {
 
 // For the frames in flight, a mark, a sweep's lanes, zeros and the check of the files.
-constexpr size_t kLogThreads = 11;
+constexpr size_t kLogThreads = 13;
 constexpr size_t kImageThreads = 4;
 constexpr size_t kSweepThreads = 4;
 constexpr size_t kGrowthThreads = 4;

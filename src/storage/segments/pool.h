@@ -109,6 +109,7 @@ class Pool {
   // The most to write at once, since a commit may find it ahead.
   size_t write_size() const { return write_size_.get(); }
   bool is_slow() const { return write_size_.is_slow(); }
+  bool is_quick() const { return write_size_.is_quick(); }
 
   struct Written {
     uint64_t address = 0;

@@ -18,6 +18,7 @@ bool RightOfWay::must_stand_back() const {
 }
 
 size_t RightOfWay::plain_places() const {
+  if (pool_.is_quick()) return 2 * places_;
   if (!pool_.is_slow()) return places_;
   if (must_stand_back()) return 0;
   return std::max<size_t>(1, places_ - std::min(places_, sweeps_));

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kAllowed = 2ms;  // For all that is under way, beyond what two syncs take in any case.
 constexpr double kUnderWay = 2;     // Writes.
 constexpr size_t kSmall = 16 * KiB;
+constexpr size_t kLarge = 128 * KiB;
 constexpr size_t kLeastShare = 16;
 // One write moves the size, and the time of a sync, only so far. So a single stall costs little.
 constexpr double kMostShrinking = 0.5;
@@ -27,6 +28,10 @@ void WriteSize::took(Duration time, size_t bytes, size_t ahead) {
     sync_ = usual + (std::min(time, kSyncWeight * usual + kAllowed) - usual) / kSyncWeight;
   }
   if (bytes <= kSmall && ahead > 0) return;  // The writes ahead of it tell more.
+  if (bytes >= kLarge) {
+    const bool quick = time * (2 * kUnderWay * static_cast<double>(most_)) <= kAllowed * (bytes + ahead);
+    quick_writes_ = std::clamp(quick_writes_ + (quick ? 1 : -1), 0, kQuickWindow);
+  }
   const auto size = static_cast<double>(size_);
   const auto through = static_cast<double>(bytes + ahead);
   const Duration for_bytes = std::max<Duration>(time - 2 * sync_.value_or(0s), 1us);

@@ -34,6 +34,20 @@ TEST(WriteSize, ShrinksOnlyWhileThatMakesWritesQuicker) {
   for (const Duration sync : {3ms, 100ms}) EXPECT_EQ(settle_on(size, sync, GiB), 512 * KiB);
 }
 
+TEST(WriteSize, IsQuickOnlyWhileTwiceAsManyWritesWouldBeDoneInTime) {
+  WriteSize size(512 * KiB);
+  EXPECT_FALSE(size.is_quick());
+  for (const auto& [sync, bytes_per_s, quick] : {std::tuple<Duration, size_t, bool>{50us, 2 * GiB, true},
+                                                 {50us, 800 * MiB, false},
+                                                 {3ms, 2 * GiB, false},
+                                                 {50us, 2 * GiB, true}}) {
+    settle_on(size, sync, bytes_per_s);
+    EXPECT_EQ(size.is_quick(), quick) << bytes_per_s;
+  }
+  size.took(10s, 512 * KiB, 0);
+  EXPECT_FALSE(size.is_quick());
+}
+
 TEST(WriteSize, OneStallCostsLittle) {
   WriteSize size(512 * KiB);
   settle_on(size, 200us, GiB);

@@ -46,6 +46,22 @@ TEST_F(Turns, AnOutputWaitsForNoFrameToEndBeforeItsOwnBegins) {
   EXPECT_EQ(workers().release(), options.settings.frames + 1);
 }
 
+TEST_F(Turns, AQuickDiskGetsTwiceAsManyFramesAndAnOutputStillGetsItsOwn) {
+  options.settings.write = 256 * KiB;
+  open();
+  for (CheckpointNumber number = 1; number <= 8; ++number) {
+    store->append(kBulk, filling(number, 0, 500, 'b'), [] {});
+    settle();
+  }
+  workers().hang(Crew::log);
+  store->append(kBulk, filling(9, 0, 500, 'b'), [] {});
+  store->append(kVm, filling(1, 0, 4, 'a'), [] {});
+  settle();
+  store->hurry(kVm, 1);
+  settle();
+  EXPECT_EQ(workers().release(), 2 * options.settings.frames + 1);
+}
+
 TEST_F(Turns, AnOutputTakesSmallEntriesAlongAndNoBulk) {
   const StoreStats before = store->stats();
   workers().hang(Crew::log);
