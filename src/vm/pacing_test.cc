@@ -358,7 +358,10 @@ TEST_P(Pacing, PagesAreCompressedWhenTheGuestIsHeldBack) {
   vm->window = 1;
   vm->send_pace();
   const uint64_t ticket = tell("memset", address, 'x', 16 * MiB);
+  // On a loaded machine it can take longer to fill an epoch than it is then held for.
+  const auto is_held = [&] { return !vm->pending.empty() && state_of(vm->runner_pid()) == "S"; };
   while (!vm->replies.contains(ticket)) {
+    while (!vm->run_until(is_held, 1ms)) ASSERT_FALSE(vm->failure);
     vm->run_for(20ms);
     vm->apply_pending();
   }
