@@ -1,12 +1,19 @@
 # Cleaning stops the log for a whole sweep
 
-**Open.** Found by a tester (a model), with `cleaning-a-full-store-stops-the-writers-payments`.
+Found by a tester (a model), with `cleaning-a-full-store-stops-the-writers-payments`.
 
 **How it showed.** Three VMs each wrote 5,000 random blocks a second to volumes of 3,000 MiB that took 250 MiB/s, and were 70% live. With no fault, they paid nothing for up to 6.7 s at a time. The stop grows with the volume.
 
 **Cause.** Once the log has caught up, a sweep plans to fill all the room that is left, `has_room` deducts that plan, and nothing is freed until the sweep ends. The log then takes all that was gained at full speed, and stands again.
 
-**What I tried.** I paced the log, and did not bound the sweep. The measure is on the fake disk: the most segments that sweeps wrote while one checkpoint waited, in a volume of 300, with guests that write as fast as they may. In brackets are the number of waits over 12 segments, and the MiB swept in all.
+**Fix.** A sweep leaves the log its room, and the log spreads that room over the sweep's time: see [the decision](../../decisions/storage/pacing-the-log.md).
+
+**Tests.** `SweepsInAFullStore.SlowTheLogAndNeverStopIt` and `PacedLog.NoCheckpointWaitsWhileASweepMovesATwentiethOfTheVolume`, in full_store_test.cc, fail without it. The second is the known issue's test with its expectation turned round, and with a clock that sweeps advance.
+pace_test.cc has the pace's own rules.
+
+**Cost.** A store that has reached its volume keeps up to a 16th of it empty for the log, and so cleans somewhat more. Guests that write more than sweeps free are slowed all the time, where they ran and stood by turns.
+
+**Three earlier tries that failed.** I paced the log, and did not bound the sweep. The measure is on the fake disk: the most segments that sweeps wrote while one checkpoint waited, in a volume of 300, with guests that write as fast as they may. In brackets are the number of waits over 12 segments, and the MiB swept in all.
 
 1. A sweep leaves half of the largest replica's free room to the log, which may take it in step with the segments that the sweep has filled. The bytes must also fit if a crash undoes the sweep.
 2. Also, if the log is waiting when a sweep ends, the next one starts before the log goes on.
@@ -22,30 +29,3 @@
 None was kept, and none ran on real disks. The first does little, because the log uses up the room between two sweeps, and nothing is left to share out.
 The second ends the long waits at the default capacity, and four in five of them at 70%. But there its longest wait is worse, sweeps write half as much again, and the store calls itself full all the time.
 Its share also swung between 1 and 12 segments from one sweep to the next, with about the same room. I suspect `soon_owed_`, which it deducts, but did not check.
-
-**What to try next.**
-
-- Take the share from what the sweep is sure to free, and not from the room that is left. Keep "held to a pace" apart from `full()`, which also makes a sweep take all that it can.
-- A cap on a sweep's bytes alone will not do, by my reading. Each sweep must allow for writing every leaf again, which is 1 to 2% of the pages, so a small one never proves a gain. First count the leaves that name each segment, or let a sweep take only some replicas.
-- Pacing helps a payment only if its VM's checkpoints get smaller as the log slows. The fake guests' never change, so that needs the real case.
-
-**Test.** `KnownIssue.ACheckpointWaitsWhileASweepMovesATwentiethOfTheVolume`, in full_store_test.cc, expects the wait, and fails once it has gone.
-
-The second try, with its switches and a line of tracing left out:
-
-```cpp
-// Round::paced, which movable() also deducts.
-uint64_t Sweeper::to_pace() const { return minus(pool_.room(), kept_ + soon_owed_ + 1 + yielded_) / 2; }
-
-// One more way to pass has_room, with bytes + yielded. give_segments wakes the writer after each segment.
-bool Sweeper::is_in_step(uint64_t bytes) const {
-  if (!round_ || round_->paced == 0) return false;
-  const uint64_t size = pool_.segment_size();
-  const uint64_t due = round_->paced * size * std::min(round_->taken, round_->most) / round_->most;
-  return writer_.logged() - swept_at_ < due &&
-         minus(pool_.room() + round_->taken, kept_ + soon_owed_ + 1) * size >= bytes;
-}
-
-// In finish, before writer_.go_on().
-if (full() && to_pace() < period_ && pool_.room() >= owed_ && choose_cleaning(unpinned()).gains) start();
-```

@@ -34,10 +34,11 @@ The rows of 50%, 62% and 70% were measured before the two corrections below.
 
 **Cost.** 8 more bytes of memory for each segment that a counted leaf names. A store with too many pages folds its patches once before it comes to rest.
 
-**What is left.** A replica leaves an eighth of its own size free for the others, so a single one does not reach 80%. A tight store still [stops its log for each sweep](cleaning-stops-the-log-for-a-whole-sweep.md).
+**What was left.** [A single replica did not reach 80%](a-single-vm-stopped-at-three-quarters.md), and a tight store [stopped its log for each sweep](cleaning-stops-the-log-for-a-whole-sweep.md).
 
 **Tests.** `SmallWrites.NeverStopForGood` and the three of `FullOfPatches`, in full_store_test.cc. All nine fail without `choose_folding`.
 
 **On real processes** the evidence is weak, since the machine was so short of processors that the guests wrote far less than they should.
 With the fix, the case ended twice with no host full and all VMs protected. Without it, in one run, the VMs did not stop either, but one host was full 25 s after the writes, and three VMs were unprotected.
-The control, with the fix, ran three times while a build had real-time priority on the same cores. One run ended with three VMs paused and no disk full, and one failed in its set-up. The third passed, after a silence of over 20 s amid failovers, and ended with two hosts still calling their disks full. Run both again on idle cores.
+The control, with the fix, ran three times while a build had real-time priority on the same cores. One run ended with three VMs paused and no disk full, and one failed in its set-up. The third passed, after a silence of over 20 s amid failovers, and ended with two hosts still calling their disks full.
+On an optimized build, which also paced the log, the case and its control each ran once more. Both ended with no host full and no VM silent.
