@@ -7,7 +7,7 @@ so parts were timed alone where that was possible, on checkpoints recorded from 
 |---|---|---|
 | Bytes; packed | 21,000; 9,800 | 23,000; 14,000 |
 | Patches to memory; their ranges | 73; 230 | 24; 76 |
-| Of those patches, in the heap of the guest's kernel | Over half | |
+| Of those patches, in one MiB that seems to be the heap of the guest's kernel | Half | |
 
 ## The index
 All three replicas enter every patch. Each was appended to its page's ranges, which were merged at each doubling, and each missed the cache at its leaf, its change and its ranges in turn.
@@ -56,4 +56,4 @@ Shares of the hosts' time for a block, with 48 VMs of dense.toml in a store that
 No function has over 9% of the whole. The largest steps left are TLS records that are encrypted straight from the checkpoint, which OpenSSL cannot do, and less cleaning, which needs [more room](../storage/growth-and-several-files.md).
 
 A packed checkpoint is unpacked five times, at 12 µs each: once to check it on each backup, and once to apply it on each replica. Keeping the result would save three, but hold up to 16 times the log's bytes.
-A service's kernel changes about 40 scattered pages of its heap in each checkpoint, and each is compared, summed and entered three times.
+A service changes about 35 scattered pages of that heap in each checkpoint, and each is compared, summed and entered three times.
