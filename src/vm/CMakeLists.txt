@@ -5,7 +5,7 @@ add_executable(keel-runner
   runner/disk.cc runner/format_1.cc runner/guest.cc runner/image.cc runner/inputs.cc runner/kernel_host.cc
   runner/main.cc runner/memory.cc
   runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/owed.cc
-  runner/pager.cc runner/patch_check.cc runner/preloader.cc
+  runner/batches.cc runner/pager.cc runner/patch_check.cc runner/preloader.cc runner/standby.cc
   runner/protections.cc runner/refusals.cc runner/sandbox.cc runner/scheduler.cc runner/switch.S
   runner/system.cc runner/system_calls.cc runner/termination.cc runner/twin_patch.cc runner/userfault_mapping.cc
   address_space.cc executable.cc ring.cc tracker.cc ../base/changes.cc)

@@ -28,7 +28,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
 static_assert(sizeof(OwedRecord::key) == limits::kKey &&
               sizeof(OwedRecord::outlet_name) > limits::kOutletName);
 
-inline constexpr uint64_t kChannelFormat = 12;
+inline constexpr uint64_t kChannelFormat = 13;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr const char* kCheckPatchesVariable = "KEEL_CHECK_PATCHES";  // See runner/patch_check.h.
 inline constexpr int kInterruptSignal = SIGALRM;

@@ -1,5 +1,6 @@
 #include "vm/image_server.h"
 
+#include <bit>
 #include <cstring>
 #include <map>
 #include <system_error>
@@ -36,15 +37,23 @@ PagesGiven answer(const PagesWanted& wanted, const ReadPages& read, const ImageS
   return given;
 }
 
-void fill(PageBatch& batch, uint32_t first, uint32_t count, const ReadPages& read) {
+void fill(PageBatch& batch, PageBatch::Order order, uint32_t pages, const ReadPages& read) {
   // This load also orders the writes below after those of the thread that filled the batch last.
-  if (batch.state != PageBatch::kWanted) return;
+  if (batch.state != PageBatch::kTaken) return;
   batch.with_data = {};
-  const auto result = read(Space::memory, first, count, [&](uint32_t page, const char* content) {
-    const uint32_t index = page - first;
+  const auto take = [&](uint32_t page, const char* content) {
+    const uint32_t index = page - order.first;
     batch.with_data.at(index / PagesWanted::kMost) |= 1U << index % PagesWanted::kMost;
     std::memcpy(batch.pages.data() + index * kPageSize, content, kPageSize);
-  });
+  };
+  Result<uint32_t> result = 0;
+  for (uint32_t parts = order.parts; parts != 0 && result;) {
+    const int skipped = std::countr_zero(parts);
+    const int end = skipped + std::countr_one(parts >> skipped);
+    parts = parts >> end << end;
+    const uint32_t first = std::min(order.first + skipped * PagesWanted::kMost, pages);
+    result = read(Space::memory, first, std::min((end - skipped) * PagesWanted::kMost, pages - first), take);
+  }
   batch.zeros_until = result.value_or(0);
   batch.state = result ? PageBatch::kRead : PageBatch::kUnreadable;
 }
@@ -117,19 +126,29 @@ Duration ImageServer::read_wait() const {
   return now - std::min(now, read_began_.load());
 }
 
-void ImageServer::start_batch(const PagesWanted& wanted, const std::shared_ptr<const ReadPages>& read,
-                              uint32_t pages) {
-  if (wanted.batch > desk_->batches.size()) return;
-  const std::shared_ptr<PageBatch> batch(desk_, &desk_->batches.at(wanted.batch - 1));
-  // Each batch under way holds `read`. An overwritten runner must not make the queue grow without end.
-  if (wanted.first >= pages || std::cmp_greater(read.use_count(), 4 * desk_->batches.size())) {
-    batch->state = PageBatch::kUnreadable;
-    return;
-  }
-  background_([weak = std::weak_ptr(batch), first = wanted.first, pages, read] {
-    if (const auto alive = weak.lock())
-      fill(*alive, first, std::min(PageBatch::kPages, pages - first), *read);
+std::shared_ptr<const MemoryWatcher> ImageServer::make_watcher(uint32_t memory_pages) const {
+  return std::make_shared<MemoryWatcher>([desk = desk_, memory_pages](uint32_t first, uint32_t count) {
+    const uint64_t end = std::min<uint64_t>(uint64_t{first} + count, memory_pages);
+    for (uint64_t part = first / PagesWanted::kMost; part * PagesWanted::kMost < end; ++part)
+      desk->changed.at(part) = 1;
   });
+}
+
+void ImageServer::start_batches(const std::shared_ptr<const ReadPages>& read, uint32_t pages) {
+  for (PageBatch& batch : desk_->batches) {
+    if (batch.state != PageBatch::kWanted) continue;
+    const PageBatch::Order order = batch.order;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    // Each batch under way holds `read`. An overwritten runner must not make the queue grow without end.
+    const bool refused =
+        order.first >= pages || std::cmp_greater(read.use_count(), 4 * desk_->batches.size());
+    batch.state = refused ? PageBatch::kUnreadable : PageBatch::kTaken;
+    if (refused) continue;
+    const auto work = [weak = std::weak_ptr(std::shared_ptr<PageBatch>(desk_, &batch)), order, pages, read] {
+      if (const auto alive = weak.lock()) fill(*alive, order, pages, *read);
+    };
+    background_(work, order.urgent != 0);
+  }
 }
 
 void ImageServer::serve(const ReadPages& read, const ImageSizes& sizes) {
@@ -139,9 +158,10 @@ void ImageServer::serve(const ReadPages& read, const ImageSizes& sizes) {
     if (closing_) return;
     wanted = desk_->wanted;
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler may not read the original again.
-    if (wanted.batch != 0) {
+    if (wanted.count == 0) {
+      // In this order, so that a runner which finds the turn taken can count on a look at its orders.
       desk_->pass(PageDesk::kRunners);
-      start_batch(wanted, for_batches, sizes.memory_pages);
+      start_batches(for_batches, sizes.memory_pages);
       continue;
     }
     read_began_ = Time::clock::now();

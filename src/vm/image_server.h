@@ -15,8 +15,8 @@ ReadPages with_snapshot(ReadPages read, std::shared_ptr<const DiskSnapshot> snap
 
 class ImageServer {
  public:
-  // Runs a read for which no guest waits.
-  using Background = std::function<void(std::function<void()>)>;
+  // Runs a read that the runner does not wait for, though if it is urgent the guest soon will.
+  using Background = std::function<void(std::function<void()>, bool urgent)>;
 
   // With `trial`, the memory image is what those changes make of zeros: no replica holds that program yet.
   static Result<std::shared_ptr<ImageServer>> start(std::shared_ptr<PageDesk> desk, ReadPages read,
@@ -30,10 +30,12 @@ class ImageServer {
   ~ImageServer();  // For when the runner is gone. It waits for a read that is under way.
 
   Duration read_wait() const;  // The age of the read that is under way, if any.
+  // Passes changes to the memory image on to a runner that preloads it.
+  std::shared_ptr<const MemoryWatcher> make_watcher(uint32_t memory_pages) const;
 
  private:
   void serve(const ReadPages& read, const ImageSizes& sizes);
-  void start_batch(const PagesWanted& wanted, const std::shared_ptr<const ReadPages>& read, uint32_t pages);
+  void start_batches(const std::shared_ptr<const ReadPages>& read, uint32_t pages);
 
   const std::shared_ptr<PageDesk> desk_;
   const Background background_;

@@ -40,6 +40,8 @@ constexpr size_t kMaxIdleRings = 1000;
 constexpr Duration kRareInputs = 20ms;
 // So many share a checkpoint well enough. To wait for more would bound the rate of a busy guest.
 constexpr size_t kEnoughInputs = 32;
+// A runner puts pages in place no faster than this many threads read them, even from a disk.
+constexpr unsigned kMostUrgentLoaders = 8;
 
 // What a host's machines have in common.
 struct Shared {
@@ -49,7 +51,10 @@ struct Shared {
   asio::thread_pool workers{2};  // Every running guest needs them, so they never wait for the store.
   asio::thread_pool readers{2};
   asio::thread_pool preloaders{3};  // However many VMs have just come, they take no more than these.
-  asio::thread_pool reaper{1};      // A large runner takes a tenth of a second to die.
+  // For guests that wait. They never queue behind the others, and leave half of the processors alone.
+  asio::thread_pool urgent_loaders{
+      std::clamp(std::thread::hardware_concurrency() / 2, 2U, kMostUrgentLoaders)};
+  asio::thread_pool reaper{1};  // A large runner takes a tenth of a second to die.
 };
 
 class RunnerMachine final : public Machine {
@@ -74,7 +79,18 @@ class RunnerMachine final : public Machine {
 
   bool can_run(ImageSizes sizes) const { return link_ != nullptr && sizes == start_.sizes; }
 
+  void preload(std::function<void()> done) {
+    const WatchMemory& watch = shared_.options.watch_memory;
+    if (!link_ || !watch || watcher_) return done();
+    watcher_ = images_->make_watcher(start_.sizes.memory_pages);
+    if (!watch(start_.vm, watcher_)) return done();
+    on_preloaded_ = std::move(done);
+    start_.on_failure = [this](const Error&) { note_preloaded(); };
+    link_->preload();
+  }
+
   void begin(MachineStart start) {
+    on_preloaded_ = nullptr;
     start_ = std::move(start);
     if (!link_) return;
     link_->number_swaps(start_.outlets);
@@ -172,6 +188,10 @@ class RunnerMachine final : public Machine {
     link_->wake_for_input();
   }
 
+  void note_preloaded() {
+    if (const auto done = std::exchange(on_preloaded_, nullptr)) done();
+  }
+
   Result<> launch() {
     const auto inheritance = std::make_shared<Inheritance>();
     std::array<int, 2> ends{};
@@ -189,9 +209,11 @@ class RunnerMachine final : public Machine {
     if (!link) return pass_on(link);
     auto images = shared_.options.open_images(start_.vm).and_then([&](ReadPages read) {
       if (start_.disk) read = with_snapshot(std::move(read), start_.disk);
-      return ImageServer::start(
-          {*link, &(*link)->desk()}, std::move(read), start_.sizes, start_.trial,
-          [&pool = shared_.preloaders](auto work) { asio::post(pool, std::move(work)); });
+      return ImageServer::start({*link, &(*link)->desk()}, std::move(read), start_.sizes, start_.trial,
+                                [&shared = shared_](auto work, bool urgent) {
+                                  asio::post(urgent ? shared.urgent_loaders : shared.preloaders,
+                                             std::move(work));
+                                });
     });
     if (!images) return pass_on(images);
     link_ = std::move(*link);
@@ -250,6 +272,7 @@ class RunnerMachine final : public Machine {
     idle_rings_ = link_->deliver_pieces() || delivered || frames > 0 ? 0 : idle_rings_ + 1;
     if (idle_rings_ > kMaxIdleRings) return give_up({Errc::io, "the runner keeps ringing for nothing"});
     listen();
+    if (on_preloaded_ && link_->has_preloaded()) note_preloaded();
   }
 
   void on_epoch(Epoch epoch) {
@@ -258,6 +281,7 @@ class RunnerMachine final : public Machine {
     if (!allowed || epoch.inputs_taken > untaken_inputs_) {
       return give_up({Errc::io, "the runner cut an epoch that it may not"});
     }
+    watcher_.reset();  // The runner has resumed, and takes no more notice.
     ++epochs_;
     bytes_ += epoch.changes.size();
     untaken_inputs_ -= epoch.inputs_taken;
@@ -278,6 +302,7 @@ class RunnerMachine final : public Machine {
   void stop() {
     lifetime_.renew();
     finish_timer_.cancel();
+    watcher_.reset();
     if (!link_) return;
     link_->process().kill();
     doorbell_.reset();
@@ -289,6 +314,8 @@ class RunnerMachine final : public Machine {
   MachineStart start_;
   std::shared_ptr<RunnerLink> link_;  // Null once the guest runs no more.
   std::shared_ptr<ImageServer> images_;
+  std::shared_ptr<const MemoryWatcher> watcher_;
+  std::function<void()> on_preloaded_;
   std::optional<Socket> doorbell_;
   Timer finish_timer_;
   uint64_t epochs_ = 0;
@@ -363,6 +390,7 @@ class RunnerMachines final : public Machines {
     shared_.readers.join();
     shared_.reaper.join();
     shared_.preloaders.join();
+    shared_.urgent_loaders.join();
   }
 
   Standby prepare(VmId vm, const std::string& name, ImageSizes sizes) override {
@@ -370,6 +398,12 @@ class RunnerMachines final : public Machines {
     auto standby = std::make_shared<Owner>(std::make_unique<RunnerMachine>(shared_, vm, name, sizes));
     prepared_[vm] = standby;
     return standby;
+  }
+
+  void preload(VmId vm, const std::function<void()>& done) override {
+    const auto prepared = prepared_.find(vm);
+    const auto standby = prepared != prepared_.end() ? prepared->second.lock() : nullptr;
+    standby ? (*standby)->preload(done) : done();
   }
 
   std::unique_ptr<Machine> start(MachineStart start) override {

@@ -13,6 +13,7 @@
 #include "base/changes.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "protocol/limits.h"
 
 namespace keel::vm {
 
@@ -20,11 +21,9 @@ struct PagesWanted {
   static constexpr uint32_t kMost = 16;
 
   uint32_t first = 0;
-  uint16_t count = 0;
+  uint16_t count = 0;  // If 0, the runner does not wait, and has only ordered batches.
   Space space = Space::memory;
   uint8_t in_a_row = 0;
-  // If not 0, the runner does not wait. It wants that batch, counted from 1, filled from `first` on.
-  uint8_t batch = 0;
 };
 
 struct PagesGiven {
@@ -38,13 +37,24 @@ struct PagesGiven {
 // Pages of memory that the daemon reads while the guest runs.
 struct PageBatch {
   static constexpr uint32_t kPages = 256;
-  enum State : uint32_t { kUnused, kWanted, kRead, kUnreadable };
+  static constexpr uint32_t kParts = kPages / PagesWanted::kMost;
+  enum State : uint32_t { kUnused, kWanted, kTaken, kRead, kUnreadable };
+
+  struct Order {
+    uint32_t first = 0;
+    uint16_t parts = 0;  // A bit for each that is wanted.
+    uint8_t urgent = 0;  // The guest does little but wait for pages.
+  };
 
   std::atomic<uint32_t> state;
-  uint32_t zeros_until;  // These two are as in PagesGiven.
-  std::array<uint16_t, kPages / PagesWanted::kMost> with_data;
+  Order order;
+  uint32_t zeros_until;  // These two are as in PagesGiven. The first counts from the last part wanted.
+  std::array<uint16_t, kParts> with_data;
   alignas(kPageSize) std::array<char, kPages * kPageSize> pages;
 };
+
+// Of memory, by a runner that has yet to get its first lease, while another host's guest changes the image.
+enum class Preloading : uint32_t { unwanted, wanted, done };
 
 struct PageDesk {
   enum Turn : uint32_t { kRunners, kDaemons, kClosed };
@@ -71,10 +81,14 @@ struct PageDesk {
   }
 
   alignas(64) std::atomic<uint32_t> turn;
+  std::atomic<Preloading> preloading;
   PagesWanted wanted;
   PagesGiven given;
   alignas(64) std::array<char, PagesWanted::kMost * kPageSize> pages;  // Each at its place in the range.
-  std::array<PageBatch, 4> batches;
+  std::array<PageBatch, 8> batches;
+  // While it preloads, a mark for each PagesWanted::kMost pages. The daemon sets it before any read can show
+  // a change to them, and the runner clears it as it forgets what it has read.
+  std::array<std::atomic<uint8_t>, limits::kMemory / kPageSize / PagesWanted::kMost> changed;
 };
 
 }  // namespace keel::vm

@@ -249,6 +249,65 @@ TEST_P(Resume, ALargeMemoryIsLoadedUntouchedAndNoWriteIsUndone) {
   EXPECT_EQ(ask("peek", in_stack), 77);
 }
 
+TEST_P(Resume, APassOverALargeMemoryIsReadAheadOfTheGuest) {
+  start({.memory = 192 * MiB});
+  const int64_t pages = ask("pages");
+  const int64_t address = ask("address", 0);
+  ask("scribble", 0, pages, 1, 8, 1);
+  const int64_t digest = image_digest(vm->memory, address + address_of(pages / 2), pages / 4);
+  // Loading at leisure begins at the bottom, and so never gets past this.
+  const auto ahead = std::make_shared<std::atomic<bool>>(false);
+  const auto passed = std::make_shared<std::atomic<bool>>(false);
+  vm->memory.on_read = [=, middle = page_of(address) + pages / 2](uint32_t first, uint32_t count) {
+    if (count <= PagesWanted::kMost) return;
+    first >= middle ? void(*ahead = true) : passed->wait(false);
+  };
+  vm->resume();
+  EXPECT_EQ(vm->call(fmt::format("digest {} {}", pages / 2, pages / 4)), std::to_string(digest));
+  const Time end = std::chrono::steady_clock::now() + 30s;
+  while (!*ahead && std::chrono::steady_clock::now() < end) vm->run_for(10ms);
+  EXPECT_TRUE(*ahead);
+  *passed = true;
+  passed->notify_all();
+  EXPECT_EQ(ask("digest", 0, pages), image_digest(vm->memory, address, pages));
+}
+
+TEST_P(Resume, AnHeirHasTheMemoryBeforeTheMove) {
+  const int64_t pages = ask("pages");
+  ask("scribble", 0, pages, 1, 8, 1);
+  const int64_t digest = ask("digest", 0, pages);
+  const auto read = std::make_shared<std::atomic<int64_t>>(0);
+  vm->memory.on_read = [read](uint32_t, uint32_t count) { *read += count; };
+  const auto heir = vm->preload();
+  *read = 0;
+  vm->move();
+  EXPECT_EQ(ask("digest", 0, pages), digest);
+  EXPECT_LT(*read, pages / 4);
+}
+
+TEST_P(Resume, AnHeirKeepsNothingThatHasChangedSinceItWasLoaded) {
+  const int64_t pages = ask("pages");
+  const int64_t address = ask("address", 0);
+  ask("scribble", 0, pages / 2, 1, 8, 1);
+  for (int64_t round = 1; round <= 8; ++round) {
+    const uint64_t in_stack = address_of(kEndOfPages) - round * 96 * KiB;  // It borrows another frame.
+    tell("rewrite", pages / 4, 3, 64);
+    const auto heir = vm->preload();
+    ask("scribble", round, pages / 2 + round * 100, 37, 4096, round);
+    ask("memset", address + address_of(64 * round), 0, address_of(32));
+    if (round % 2 == 0) vm->run_for(30ms);  // The heir may catch up, or be amid a round.
+    ask("poke", in_stack, round);
+    const int64_t digest = ask("digest", 0, pages);
+    vm->move();
+    EXPECT_EQ(ask("digest", 0, pages), digest);
+    for (int64_t each = 1; each <= round; ++each)
+      EXPECT_EQ(ask("peek", address_of(kEndOfPages) - each * 96 * KiB), each);
+    // Its writes are tracked as any others are.
+    ask("scribble", 0, pages / 2, 5, 16, round + 100);
+    EXPECT_EQ(ask("digest", 0, pages), image_digest(vm->memory, address, pages));
+  }
+}
+
 TEST_P(Resume, ADamagedPageEndsTheRunnerOnlyWhenItIsTouched) {
   start({.memory = 128 * MiB});
   const int64_t pages = ask("pages");

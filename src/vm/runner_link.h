@@ -42,6 +42,11 @@ class RunnerLink {
   void report_up(bool wanted) { control_.report_up = wanted ? 1 : 0; }
   void allow_large_replies() { control_.large_replies = 1; }
   bool started() const { return control_.started != 0; }
+  void preload() {
+    desk().preloading = Preloading::wanted;
+    notify(kWakeLease);
+  }
+  bool has_preloaded() const { return channel_.desk.preloading == Preloading::done; }
   void terminate(uint64_t restart) { control_.terminate = restart | 1; }
   void kill_program() { control_.kill = 1; }
   void set_clock(GuestClock clock, Period alive) {

@@ -17,8 +17,7 @@ constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
 constexpr Duration kLastCheckpoint = 500ms;
 // The backups are asked to make a claim that has been unanswered for this long.
 constexpr Duration kClaimOverdue = 250ms;
-constexpr std::array kReasonsToHurry{Complaint::out_of_service, Complaint::cannot_run, Complaint::slow_disk,
-                                     Complaint::no_outlet};
+constexpr std::array kReasonsToHurry{Complaint::out_of_service, Complaint::cannot_run, Complaint::no_outlet};
 
 }  // namespace
 

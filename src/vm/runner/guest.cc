@@ -52,7 +52,7 @@ Guest::Guest(const Setup& setup)
 
 void Guest::resume() {
   for (uint32_t seen = link.updates(); link.lease() == Time{} && !link.finishing(); seen = link.updates())
-    link.sleep(seen, kWakeLease | kWakeFinish, Time::max());
+    link.sleep(seen, kWakeLease | kWakeFinish, memory.stand_by());
   const Control& control = channel().control;
   for (const Control::Numbers& numbers : control.swap_numbers | std::views::take(control.outlets.load()))
     outlets.push_back(

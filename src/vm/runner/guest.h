@@ -13,7 +13,7 @@ namespace keel::vm {
 class Guest {
  public:
   explicit Guest(const Setup& setup);
-  // Waits for the first lease, and only then reads the images: until then another host's guest changes them.
+  // Waits for the first lease, and only then trusts the images: until then another host's guest changes them.
   void resume();
 
   // The guest's monotonic clock at a host's time, and the reverse. The guest may be older than the host's

@@ -31,18 +31,16 @@ void Image::Answer::copy(uint32_t index, char* out) const {
 }
 
 std::optional<Image::Answer> Image::Batch::find(PageRun run) const {
-  if (given == nullptr || !PageRun{first, first + PageBatch::kPages}.contains(run)) return std::nullopt;
-  const uint32_t skipped = run.first - first;
+  const uint32_t skipped = run.first - order.first;
+  if (skipped >= PageBatch::kPages || (order.parts >> skipped / kMaxRead & 1) == 0) return std::nullopt;
   return Answer{given->with_data[skipped / kMaxRead], run.end, given->pages.data() + address_of(skipped)};
 }
 
-bool Image::order(const Batch& batch) {
+void Image::send_orders() {
   PageDesk& desk = channel().desk;
-  if (desk.turn == PageDesk::kDaemons) return false;
-  batch.given->state = PageBatch::kWanted;
-  desk.wanted = {.first = batch.first, .batch = static_cast<uint8_t>(batch.given - desk.batches.data() + 1)};
+  if (desk.turn == PageDesk::kDaemons) return;  // It is about to look.
+  desk.wanted = {};
   desk.pass(PageDesk::kDaemons);
-  return true;
 }
 
 Image::Answer Image::ask(PageRun run) const {

@@ -26,14 +26,14 @@ class Image {
   Answer ask(PageRun run) const;  // For at most kMaxRead pages.
 
   struct Batch {
-    uint32_t first = 0;
     PageBatch* given = nullptr;
+    PageBatch::Order order;
 
     // For a run that could be asked for, and starts at a multiple of kMaxRead.
     std::optional<Answer> find(PageRun run) const;
   };
-  // Has the daemon fill a batch with pages of memory. False if it has yet to take the last question.
-  static bool order(const Batch& batch);
+  // Has the daemon fill the batches that are wanted with pages of memory. It does not wait.
+  static void send_orders();
 
  private:
   Space space_;

@@ -140,8 +140,10 @@ class Runner {
                           (memory.space().region_at(page_of(trap.address)).kind & kMapped) != 0;
       trap.signal = SIGSEGV;
       trap.code = mapped ? SEGV_ACCERR : SEGV_MAPERR;
-      on_crash(trap);
-    } else if (trap.access() != PROT_WRITE) {
+      return on_crash(trap);
+    }
+    memory.read_ahead(trap.address);
+    if (trap.access() != PROT_WRITE) {
       memory.readable(trap.address, 1);
     } else if (kernel_.loaded()) {
       memory.open_ahead(trap.address);

@@ -38,19 +38,25 @@ Memory::Memory(const Image& image, AddressSpace& space, Tracker tracker)
     : space_(space),
       mapping_(make_mapping(tracker, protections_)),
       pager_(image, space, *mapping_),
+      standby_(image, space, pager_, batches_),
       open_(*mapping_, space.direct().end),
       burst_(*mapping_, pager_, open_, space.direct().end) {}
 
 void Memory::start() {
+  standby_.end();
   crowded_ = space_.regions() > kCrowdedRegions;
   apply_protections(kEverything);
   preloader_.start(host_now());
 }
 
-void Memory::preload_some() {
-  preloader_.step([this](uint32_t page, const Image::Batch& batch) {
-    apply_protections(pager_.load(page, space_.place_of(page), batch));
-  });
+void Memory::load_from(uint32_t page, const Image::Batch& batch) {
+  apply_protections(pager_.load(page, space_.place_of(page), batch));
+}
+
+void Memory::preload_some() { preloader_.step(std::bind_front(&Memory::load_from, this)); }
+
+void Memory::read_ahead(uint64_t address) {
+  preloader_.on_fault(page_of(address), [this](uint32_t page, const auto& batch) { load_from(page, batch); });
 }
 
 bool Memory::allows(uint64_t address, uint64_t size, uint32_t access) const {

@@ -3,6 +3,7 @@
 
 #include "vm/runner/burst_tracker.h"
 #include "vm/runner/preloader.h"
+#include "vm/runner/standby.h"
 #include "vm/runner/sweeps.h"
 
 namespace keel::vm {
@@ -27,6 +28,8 @@ class Memory {
   };
 
   Memory(const Image& image, AddressSpace& space, Tracker tracker);
+  // For before the first lease. Says when to call it again.
+  Time stand_by() { return standby_.step(); }
   // For when the page table has been read.
   void start();
 
@@ -51,8 +54,9 @@ class Memory {
   }
 
   Time preloading_due() const { return preloader_.due(); }
-  // For wherever the guest could be cut.
+  // These two are for wherever the guest could be cut. The second is for a fault at that address.
   void preload_some();
+  void read_ahead(uint64_t address);
 
   // Changes what pages are mapped as, but not what they hold.
   void set(PageRun run, uint32_t kind);
@@ -77,6 +81,7 @@ class Memory {
 
  private:
   uint32_t load(uint32_t place);
+  void load_from(uint32_t page, const Image::Batch& batch);
   uint32_t lend(uint32_t place);
   void apply_protections(PageRun run);
   void limit_mappings();
@@ -87,7 +92,9 @@ class Memory {
   Protections protections_{space_};
   std::unique_ptr<Mapping> mapping_;
   Pager pager_;
-  Preloader preloader_{space_, pager_};
+  Batches batches_{space_, pager_};
+  Standby standby_;
+  Preloader preloader_{space_, pager_, batches_};
   OpenPages open_;
   BurstTracker burst_;
   Sweeps sweeps_;

@@ -78,9 +78,7 @@ void Pager::load_run(PageRun run, const Image::Batch& at_hand) {
   }
   const auto found = at_hand.find(run);
   const auto [with_data, zeros_until, pages] = found ? *found : image_.ask(run);
-  const size_t blank_end = std::min<size_t>(zeros_until / Image::kMaxRead, blank_.size());
-  const size_t blank_first = std::min<size_t>(run.first / Image::kMaxRead + 1, blank_end);
-  std::fill_n(blank_.begin() + static_cast<ptrdiff_t>(blank_first), blank_end - blank_first, true);
+  note_zeros({run.first + Image::kMaxRead, zeros_until});
   const uint32_t place = place_of(run.first);
   for (uint32_t i = 0; i < run.count();) {
     const uint32_t rest = with_data >> i;
@@ -89,6 +87,30 @@ void Pager::load_run(PageRun run, const Image::Batch& at_hand) {
     mapping_.fill({place + i, place + end}, data ? pages + address_of(i) : nullptr);
     i = end;
   }
+}
+
+void Pager::note_zeros(PageRun run) {
+  const size_t end = std::min<size_t>(run.end / Image::kMaxRead, blank_.size());
+  const size_t first = std::min<size_t>(run.first / Image::kMaxRead, end);
+  std::fill_n(blank_.begin() + static_cast<ptrdiff_t>(first), end - first, true);
+}
+
+void Pager::forget(uint32_t page) {
+  blank_[page / Image::kMaxRead] = false;
+  if (!loaded_[page / chunk_pages_]) return;
+  loaded_[page / chunk_pages_] = false;
+  const uint32_t first = page / chunk_pages_ * chunk_pages_;
+  const PageRun chunk = space_.direct().within({first, first + chunk_pages_});
+  drop({place_of(chunk.first), place_of(chunk.first) + chunk.count()});
+}
+
+void Pager::expect_at(PageRun frame, uint32_t place) {
+  if (place_of(frame.first) == place) return;
+  for (uint32_t page = frame.first; page < frame.end; page += chunk_pages_) {
+    if (loaded_[page / chunk_pages_]) forget(page);
+  }
+  // Another frame may now belong where this one is.
+  if (place_of(frame.first) != frame.first) move(frame, frame.first);
 }
 
 std::vector<PageRun> Pager::attached(PageRun places) const {

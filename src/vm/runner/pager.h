@@ -30,6 +30,14 @@ class Pager {
   // Makes a whole frame present from `place` on, as zeros, whatever it held.
   void load_zeros(PageRun frame, uint32_t place);
 
+  // For an aligned run of the image that the daemon has found to be zeros.
+  void note_zeros(PageRun run);
+
+  // These two are for before the guest has run, and undo loading that the image has overtaken.
+  void forget(uint32_t page);  // With all that was loaded together with it.
+  // Unless the frame is attached at `place`, forgets it, so that it can be loaded there.
+  void expect_at(PageRun frame, uint32_t place);
+
   // The parts of a run of the guest's pages that are attached, and the parts of such a part that are present.
   std::vector<PageRun> attached(PageRun places) const;
   std::vector<PageRun> present(PageRun places) const;

@@ -11,59 +11,59 @@ constexpr uint32_t kLeastPages = pages_for(64 * MiB);
 constexpr Duration kStartAfter = 1s;
 constexpr Duration kShortestPause = 250us;
 constexpr Duration kLongestPause = 50ms;
+constexpr size_t kBatchesAtLeisure = 4;
+// Far more than a guest takes for an answer, so that hundreds of takeovers at once read nothing ahead.
+constexpr uint32_t kManyFaults = 256;
+constexpr Duration kFaultsHalveIn = 10ms;  // Not counting the waits for them, which a slow disk lengthens.
+constexpr uint32_t kPagesAhead = pages_for(16 * MiB);
 
 }  // namespace
 
 void Preloader::start(Time now) {
   if (space_.direct().count() - space_.free_pages() < kLeastPages || channel().control.setup.trial) return;
-  for (PageBatch& batch : channel().desk.batches) batches_.push_back({.given = &batch});
   due_ = now + kStartAfter;
-}
-
-Image::Batch* Preloader::find(PageBatch::State state) {
-  const auto found = std::ranges::find_if(
-      batches_, [state](const Image::Batch& batch) { return batch.given->state == state; });
-  return found != batches_.end() ? &*found : nullptr;
 }
 
 void Preloader::step(const Load& load) {
   const Time began = host_now();
-  // Only a page that the guest touches may end the runner.
-  while (const Image::Batch* failed = find(PageBatch::kUnreadable)) failed->given->state = PageBatch::kUnused;
-  const Image::Batch* ready = find(PageBatch::kRead);
-  if (ready != nullptr) take(*ready, load);
-  order_next();
-  const auto unused = [](const Image::Batch& batch) { return batch.given->state == PageBatch::kUnused; };
-  if (next_ >= space_.direct().end && std::ranges::all_of(batches_, unused)) return end();
+  const bool took = batches_.take(load);
+  batches_.order_from(next_, kBatchesAtLeisure, false);
+  if (batches_.idle()) {
+    batches_.trim();
+    due_ = Time::max();
+    return;
+  }
+  batches_.send();
   // The guest keeps at least half of its time.
   const Time now = host_now();
-  pause_ = std::clamp(ready != nullptr ? now - began : pause_ * 3 / 2, kShortestPause, kLongestPause);
+  pause_ = std::clamp(took ? now - began : pause_ * 3 / 2, kShortestPause, kLongestPause);
   due_ = now + pause_;
 }
 
-void Preloader::take(const Image::Batch& batch, const Load& load) {
-  const PageRun pages = space_.direct().within({batch.first, batch.first + PageBatch::kPages});
-  for (uint32_t page = pages.first; page < pages.end; page += Image::kMaxRead) {
-    if (batch.given->with_data[(page - batch.first) / Image::kMaxRead] != 0 && pager_.lacks(page))
-      load(page, batch);
+// One batch for each fault. So a guest that needs only a few more pages is not kept waiting for all.
+void Preloader::on_fault(uint32_t place, const Load& load) {
+  const auto page = due_ != Time::max() ? space_.image_page(place) : std::nullopt;
+  if (!page || !pager_.lacks(*page)) return;
+  const int64_t halvings = std::min<int64_t>((host_now() - served_at_) / kFaultsHalveIn, 31);
+  recent_faults_ = std::min((recent_faults_ >> halvings) + 1, 4 * kManyFaults);
+  if (recent_faults_ >= kManyFaults) {
+    batches_.take(load, *page);
+    order_after(place);
+    batches_.order_from(next_, SIZE_MAX, true);
+    batches_.send();
   }
-  next_ = std::max(next_, batch.given->zeros_until / Image::kMaxRead * Image::kMaxRead);
-  batch.given->state = PageBatch::kUnused;
+  if (pager_.lacks(*page)) load(*page, {});
+  served_at_ = host_now();
 }
 
-void Preloader::order_next() {
-  while (next_ < space_.direct().end && !pager_.lacks(next_)) next_ += Image::kMaxRead;
-  Image::Batch* batch = find(PageBatch::kUnused);
-  if (next_ >= space_.direct().end || batch == nullptr) return;
-  // So that no frame lies in two batches, unless it is larger than one.
-  batch->first = next_ / PageBatch::kPages * PageBatch::kPages;
-  if (Image::order(*batch)) next_ = batch->first + PageBatch::kPages;
-}
-
-void Preloader::end() {
-  for (const Image::Batch& batch : std::exchange(batches_, {}))
-    madvise(batch.given, sizeof(PageBatch), MADV_REMOVE);
-  due_ = Time::max();
+// By the guest's addresses, as frames are lent in another order.
+void Preloader::order_after(uint32_t place) {
+  const uint32_t end = std::min(place + kPagesAhead, kEndOfPages);
+  for (; place < end; place += Image::kMaxRead) {
+    const auto page = space_.image_page(place);
+    if (page && space_.direct().contains(*page) && pager_.lacks(*page) && !batches_.order_around(*page, true))
+      return;
+  }
 }
 
 }  // namespace keel::vm

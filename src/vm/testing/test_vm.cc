@@ -46,6 +46,7 @@ std::string TestImage::read(uint32_t page) const {
 }
 
 Result<uint32_t> TestImage::read(uint32_t first, uint32_t count, const TakePage& take) const {
+  if (on_read) on_read(first, count);
   const std::lock_guard lock(mutex_);
   const auto end = pages_.lower_bound(first + count);
   for (auto at = pages_.lower_bound(first); at != end; ++at) {
@@ -58,9 +59,15 @@ Result<uint32_t> TestImage::read(uint32_t first, uint32_t count, const TakePage&
 
 void TestImage::change(uint32_t page, const std::function<void(Page&)>& how) {
   const std::lock_guard lock(mutex_);
+  if (const auto watcher = watcher_.lock()) (*watcher)(page, 1);
   Page& changed = pages_[page];
   how(changed);
   if (changed.sum == 0 && all_zeros(changed.content.data())) pages_.erase(page);  // As the store does.
+}
+
+void TestImage::watch(std::weak_ptr<const MemoryWatcher> watcher) {
+  const std::lock_guard lock(mutex_);
+  watcher_ = std::move(watcher);
 }
 
 void TestImage::apply(const Patch& patch) {
@@ -86,9 +93,13 @@ TestVm::TestVm(const TestVmOptions& options)
       return (space == Space::memory ? memory : disk).read(first, count, take);
     };
   };
+  const auto watch_memory = [this](VmId, std::weak_ptr<const MemoryWatcher> watcher) {
+    memory.watch(std::move(watcher));
+    return Result<>{};
+  };
   machines_ =
       make_machines(io.get_executor(), {KEEL_BUILD_DIR "/bin/keel-runner", open_images, options.tracker,
-                                        [load = options.host_load] { return load; }});
+                                        [load = options.host_load] { return load; }, watch_memory});
 }
 
 void TestVm::apply(std::string_view changes) {
@@ -140,6 +151,14 @@ void TestVm::move() {
   machine->finish();
   KEEL_ASSERT(run_until([this] { return stopped; }));
   resume();
+}
+
+Machines::Standby TestVm::preload() {
+  Machines::Standby standby = machines_->prepare(VmId{1}, "heir", sizes_);
+  bool done = false;
+  machines_->preload(VmId{1}, [&] { done = true; });
+  KEEL_ASSERT(run_until([&] { return done; }));
+  return standby;
 }
 
 void TestVm::send_pace() {

@@ -24,9 +24,13 @@ class TestImage {
   std::string read(uint32_t page) const;
   Result<uint32_t> read(uint32_t first, uint32_t count, const TakePage& take) const;
   void change(uint32_t page, const std::function<void(Page&)>& how);
+  void watch(std::weak_ptr<const MemoryWatcher> watcher);
+
+  std::function<void(uint32_t first, uint32_t count)> on_read;  // Set it while no runner is reading.
 
  private:
   mutable std::mutex mutex_;
+  std::weak_ptr<const MemoryWatcher> watcher_;
   std::map<uint32_t, Page> pages_;
 };
 
@@ -50,6 +54,8 @@ class TestVm {
   void crash();
   // Stops the guest with a last epoch, and resumes it in a new runner.
   void move();
+  // Starts the next runner, and waits until it has loaded the memory. It lasts as long as the result.
+  Machines::Standby preload();
 
   uint64_t send(std::string body);  // Returns the ticket.
   void deliver(const GuestInput& input);
