@@ -43,6 +43,23 @@ TEST_F(CopySlots, AnUnusedRangeIsOneStepHoweverLong) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(CopySlots, ACopyThatWaitsForItsTurnSendsNextToNothing) {
+  const auto slow = hold(a<CopySums>());
+  C.wipe();
+  C.start();
+  wait(1s);
+  size_t appends = 0;
+  const auto counting = world.network.add_rule([&](const Packet& packet) {
+    appends += packet.as<Append>() != nullptr ? 1 : 0;
+    return Fate::pass;
+  });
+  wait(2s);
+  lift(counting);
+  EXPECT_LE(appends, 3 * kVms);
+  lift(slow);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(CopySlots, NoCopyIsUrgentThatCannotBringCommitsBack) {
   const auto slow = hold(a<CopySums>());
   C.wipe();

@@ -10,6 +10,8 @@ constexpr uint64_t kUntoldCommitBytes = 512 * KiB;
 constexpr uint64_t kSlowToApply = 64 * KiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
+// Hundreds of replicas can be waiting for their pages, with nothing else to hear.
+constexpr Duration kNudgeInCopy = 1s;
 // A very slow replica takes seconds over a single checkpoint, and an answer needs two or three of those.
 // So it may keep a guest from answering for only this long, and falls further behind instead.
 constexpr Duration kLongestHold = 700ms;
@@ -187,8 +189,8 @@ void Feeder::tick() {
   if (unanswered_since_ && now - *unanswered_since_ > timing::kRetry && !peer.probed_since)
     peer.probed_since = now;
   pump();
-  const bool done = vote_ && applied_ >= feed_.log.last().number;
-  if (!done && now - sent_at_ >= kNudge) send({});
+  const bool has_all = applied_ >= feed_.log.last().number;
+  if (!(vote_ && has_all) && now - sent_at_ >= (has_all && copying() ? kNudgeInCopy : kNudge)) send({});
 }
 
 void Feeder::heard() {
