@@ -290,7 +290,14 @@ class Daemon : Observer {
         },
         [this](Callback<> done) { node_->check_lease_store(std::move(done)); });
     resolver_.emplace(core, errands_.executor(), *addresses_, config_.lease_store);
-    const auto on_news = [this, core] { run_soon(core, [this] { node_->tick(); }); };
+    // Every beat can bring news, and with many VMs a tick takes longer than a beat. So only one may wait.
+    const auto on_news = [this, core, waits = std::make_shared<std::atomic<bool>>()] {
+      if (waits->exchange(true)) return;
+      run_soon(core, [this, waits] {
+        *waits = false;
+        node_->tick();
+      });
+    };
     beats_ = BeatNetwork::start(*addresses_, pulse_, {config_.name, peers_->address(), on_news});
     start_protocol(self);
     return {};
