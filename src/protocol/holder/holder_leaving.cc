@@ -17,7 +17,8 @@ constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
 constexpr Duration kLastCheckpoint = 500ms;
 // The backups are asked to make a claim that has been unanswered for this long.
 constexpr Duration kClaimOverdue = 250ms;
-constexpr std::array kReasonsToHurry{Complaint::out_of_service, Complaint::cannot_run, Complaint::no_outlet};
+constexpr std::array kReasonsToHurry{Complaint::out_of_service, Complaint::cannot_run, Complaint::choked,
+                                     Complaint::starved, Complaint::no_outlet};
 
 }  // namespace
 
