@@ -168,6 +168,7 @@ class Fleet {
     }
 
     uint32_t next_used(Space, uint32_t page) const override { return page < kPages ? page : UINT32_MAX; }
+    void watch_memory(std::weak_ptr<const Watcher>) const override {}
 
     Fleet& fleet;
     Host& host;
