@@ -132,6 +132,16 @@ TEST_P(Starvation, AVmThatStarvesEveryHostDoesNotGoRoundAndRound) {
   EXPECT_EQ(generation(), 3);
 }
 
+TEST_P(Starvation, AnOperatorsMoveIsNotUndone) {
+  const auto rule = hold(a<CopyEnd>());
+  operate.move("vm", D.name);
+  keep_waiting(A);
+  wait(5s);
+  EXPECT_EQ(vms_on(A), 1);
+  lift(rule);
+  EXPECT_TRUE(within(kPromised, [&] { return running_on() == &D; }));
+}
+
 TEST_P(Starvation, AFailoverPassesOverAStarvedBackup) {
   keep_waiting(B);
   slowest_answer_in(1s);

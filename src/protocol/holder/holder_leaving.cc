@@ -60,8 +60,13 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   }
   const Health present = health();
   if (present.own.cannot_run && !present.own.out_of_service) context_.runner_failed_at = now;
-  if (auto verdict = complaints_.reason_to_hand_over(present, now))
-    return Leaving{verdict->heir, std::move(verdict->why), verdict->complaint};
+  if (auto verdict = complaints_.reason_to_hand_over(present, now)) {
+    // A starved VM is only slow, which is no reason to undo an operator's move or a rehearsal.
+    const bool occupied =
+        record.goal.primary || membership_.changing() || (primary_ && primary_->restarting());
+    if (verdict->complaint != Complaint::starved || !occupied)
+      return Leaving{verdict->heir, std::move(verdict->why), verdict->complaint};
+  }
   if (const auto relay = complaints_.way_to_lease_store(present, now))
     context_.leases.detour().go_through(*relay);
   // Its own next takeover fetches a sound copy.
