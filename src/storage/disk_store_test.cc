@@ -414,6 +414,30 @@ TEST_F(StoreTest, ALargeCheckpointDoesNotHoldAnotherVmsUp) {
   EXPECT_GT(store->stats().syncs, before + 100);
 }
 
+TEST_F(StoreTest, AnUnusedRangeEndsBeforeAnyPageThatWasWritten) {
+  const auto unused = [this](Space space, uint32_t first, uint32_t count) {
+    return get<uint32_t>([&](auto done) { store->count_unused(kVm, {space, first, count}, done); });
+  };
+  ASSERT_TRUE(commit(filling(1, 3, 1, 'a')));
+  EXPECT_EQ(unused(Space::memory, 3, 1), 0);
+  EXPECT_EQ(unused(Space::state, ImageSizes::kFirstFarPage, ImageSizes::kFarPages), ImageSizes::kFarPages);
+}
+
+TEST_F(StoreTest, AWatcherHearsOfMemoryAsItIsAppliedOrCopied) {
+  std::vector<uint32_t> changed;
+  auto watcher = std::make_shared<const ImageReader::Watcher>([&](uint32_t first, uint32_t count) {
+    for (uint32_t page = first; page < first + count; ++page) changed.push_back(page);
+  });
+  store->open_reader(kVm).value()->watch_memory(watcher);
+  ASSERT_TRUE(commit(filling(1, 3, 2, 'a')));
+  EXPECT_THAT(changed, testing::ElementsAre(3, 4));
+  const Bytes page = read_pages({4}).value();
+  ASSERT_TRUE(completes([&](auto done) { store->write_pages(kVm, page, done); }));
+  watcher.reset();
+  ASSERT_TRUE(commit(filling(2, 7, 1, 'b')));
+  EXPECT_THAT(changed, testing::ElementsAre(3, 4, 4));
+}
+
 TEST_F(StoreTest, ReadersAreToldWhenTheDiskFails) {
   files->fail_next_sync();
   store->append(kVm, filling(1, 0, 1, 'a'), [] { ADD_FAILURE() << "an unsynced write was confirmed"; });

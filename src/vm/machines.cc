@@ -40,6 +40,8 @@ constexpr size_t kMaxIdleRings = 1000;
 constexpr Duration kRareInputs = 20ms;
 // So many share a checkpoint well enough. To wait for more would bound the rate of a busy guest.
 constexpr size_t kEnoughInputs = 32;
+// A move of a VM with no more memory does not wait for that to be loaded.
+constexpr uint32_t kLoadedInAMoment = pages_for(64 * MiB);
 // A runner puts pages in place no faster than this many threads read them, even from a disk.
 constexpr unsigned kMostUrgentLoaders = 8;
 
@@ -81,7 +83,7 @@ class RunnerMachine final : public Machine {
 
   void preload(std::function<void()> done) {
     const WatchMemory& watch = shared_.options.watch_memory;
-    if (!link_ || !watch || watcher_) return done();
+    if (!link_ || !watch || watcher_ || start_.sizes.memory_pages <= kLoadedInAMoment) return done();
     watcher_ = images_->make_watcher(start_.sizes.memory_pages);
     if (!watch(start_.vm, watcher_)) return done();
     on_preloaded_ = std::move(done);

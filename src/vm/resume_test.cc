@@ -273,6 +273,7 @@ TEST_P(Resume, APassOverALargeMemoryIsReadAheadOfTheGuest) {
 }
 
 TEST_P(Resume, AnHeirHasTheMemoryBeforeTheMove) {
+  start({.memory = 72 * MiB});
   const int64_t pages = ask("pages");
   ask("scribble", 0, pages, 1, 8, 1);
   const int64_t digest = ask("digest", 0, pages);
@@ -286,19 +287,29 @@ TEST_P(Resume, AnHeirHasTheMemoryBeforeTheMove) {
 }
 
 TEST_P(Resume, AnHeirKeepsNothingThatHasChangedSinceItWasLoaded) {
+  start({.memory = 72 * MiB});
   const int64_t pages = ask("pages");
   const int64_t address = ask("address", 0);
   ask("scribble", 0, pages / 2, 1, 8, 1);
-  for (int64_t round = 1; round <= 8; ++round) {
+  // Each of the heir's rounds begins with the first page, so this keeps it from catching up.
+  enum Gate { kOpen, kShut, kReached };
+  const auto gate = std::make_shared<std::atomic<Gate>>(kOpen);
+  vm->memory.on_read = [gate](uint32_t first, uint32_t) {
+    if (Gate shut = kShut; first == 0 && gate->compare_exchange_strong(shut, kReached)) gate->wait(kReached);
+  };
+  for (int64_t round = 1; round <= 4; ++round) {
     const uint64_t in_stack = address_of(kEndOfPages) - round * 96 * KiB;  // It borrows another frame.
     tell("rewrite", pages / 4, 3, 64);
     const auto heir = vm->preload();
+    if (round % 2 == 1) *gate = kShut;
+    while (*gate == kShut) vm->run_for(1ms);
     ask("scribble", round, pages / 2 + round * 100, 37, 4096, round);
     ask("memset", address + address_of(64 * round), 0, address_of(32));
-    if (round % 2 == 0) vm->run_for(30ms);  // The heir may catch up, or be amid a round.
     ask("poke", in_stack, round);
     const int64_t digest = ask("digest", 0, pages);
     vm->move();
+    *gate = kOpen;
+    gate->notify_all();
     EXPECT_EQ(ask("digest", 0, pages), digest);
     for (int64_t each = 1; each <= round; ++each)
       EXPECT_EQ(ask("peek", address_of(kEndOfPages) - each * 96 * KiB), each);
