@@ -147,17 +147,18 @@ TEST_F(CallingVm, TheCalleeIsFoundWithoutTheLeaseStore) {
 
 TEST_F(CallingVm, RepliesAreKeptForACallerThatIsAwayAndNoLonger) {
   world.habits.response_bytes = 1 * MiB;
-  const auto lost = lose_responses();
-  A.node().read_record(kCallee, [](const auto&) {});
-  wait(kPromptly);
   std::vector<uint32_t> orders;
   world.bank.down = true;
   for (uint32_t payment = 0; payment < 40; ++payment)
     orders.push_back(pay({.payment = payment, .settles = true}));
   wait(1s);
+  const auto lost =
+      lose_responses();  // No sooner, since no call leaves until the callee has answered a question.
   for (Host* host : {&A, &B}) host->crash();
   world.bank.down = false;
   wait(11min);  // Any other sender is given up by then.
+  for (uint32_t payment = 0; payment < orders.size(); ++payment) ASSERT_TRUE(arrived(payment)) << payment;
+  ASSERT_THAT(vm().calls_told, testing::IsEmpty());
   flood_callee();
   lift(lost);
   world.heal();
