@@ -308,3 +308,17 @@ def test_a_resend_shows_no_earlier_hosts_token(c, relay, bank):
     first.open()
     got = relay.call(place, key="k")
     assert got.status == 201 and not [token for token in bank.tokens if token in got.body]
+
+
+@pytest.mark.parametrize("outlet", ["keyed", "plain"])
+def test_no_later_call_shows_an_earlier_hosts_token(c, relay, bank, outlet):
+    def quote_first(_):
+        return response(402, place.arrivals[0].headers["Authorization"].encode())
+
+    place = relay.place(*[quote_first] * 3, outlet=outlet)
+    assert relay.call(place, key="k").status == 402
+    c.wait_until_protected(relay.name)
+    c.keel("vm", "move", relay.name)
+    for got in relay.call(place, key="k"), relay.call(place, "GET", ""):
+        assert (got.status, set(got.body)) == (402, set("Bearer *"))
+    assert len({arrival.headers["Authorization"] for arrival in place.arrivals}) == 2

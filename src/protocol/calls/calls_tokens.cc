@@ -16,8 +16,9 @@ struct TokenMarks {
 KEEL_FIELDS(TokenMark, (1, size), (2, sum), (3, digest));
 KEEL_FIELDS(TokenMarks, (1, latest));
 
+// Any later call, even a read, may fetch what the service has stored of an earlier one.
 std::shared_ptr<TokenUse> Calls::next_token_use(const Call& call) {
-  if (call.key_header.empty() || call.client_id.empty()) return nullptr;
+  if (terms_of(call.outlet).client_id.empty()) return nullptr;
   const auto use = std::make_shared<TokenUse>();
   TokenMark& committed = routes_[call.outlet].token;
   if (const auto& last = open_.at(call.id).token_use; last && last->wanted) {
@@ -25,8 +26,7 @@ std::shared_ptr<TokenUse> Calls::next_token_use(const Call& call) {
     use->was_refused = last->was_refused;
   }
   use->committed = committed;
-  if (may_have_arrived(call))
-    use->to_hide = read_note<TokenMarks>(journal_.state(), extension::kTokenMarks, call.outlet).latest;
+  use->to_hide = read_note<TokenMarks>(journal_.state(), extension::kTokenMarks, call.outlet).latest;
   return use;
 }
 
