@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import CommandFailed, wait_for
+from open_bugs import open_bug
 from test_gateway import Web, ask, certify, client_of, program, refusal  # noqa: F401
 from test_gateway_keys import key, start  # noqa: F401
 
@@ -52,6 +53,16 @@ def test_it_keeps_out_and_lets_in_whom_the_latest_terms_do(blue, tmp_path):
     assert refusal(blue.ask("/?tag=late", via="h4"))[0] in (404, 503)
     c.keel("vm", "expose", blue.name, blue.hostname)
     assert blue.runs() == {"holder": 1, "anyone": 1}
+
+
+@open_bug("a host that is cut from the lease store replays a stored reply to a caller who is now kept out",
+          race=True)
+@pytest.mark.network_faults
+def test_it_gives_no_stored_reply_to_one_whom_the_latest_terms_keep_out(blue, tmp_path):
+    assert blue.ask("/?tag=pay", None, key("k"), via="h4").status == 200
+    blue.cluster.dev("partition", "h4", from_=["lease-store"])
+    blue.cluster.keel("vm", "expose", blue.name, blue.hostname, "--client-ca", certify(tmp_path, "root"))
+    assert blue.ask("/?tag=pay", None, key("k"), via="h4").status in (403, 421)
 
 
 def open_requests(web):
