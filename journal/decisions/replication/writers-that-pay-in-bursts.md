@@ -45,7 +45,7 @@ One build, with the rules for payers off and on, in shortened runs:
 | `busy-disks.toml` | 22, 20 | 0.67, 0.66 |
 | 18 of `dense.toml`'s VMs | 51, 35 | 0.60, 0.93 |
 
-The last row is mostly the machine's noise. `paying-writers.toml` and `laggard.toml` were not timed with the finished code.
+The last row is mostly the machine's noise. All these runs predate [one fix](../../bugs/failover/a-backups-pause-stopped-a-payers-work.md), which frees bulk behind a long backlog. `paying-writers.toml` and `laggard.toml` were not timed with the finished code.
 
 ## What failed
 - **A bound on the age of the oldest unstored checkpoint alone.** In those 40 ms a guest that keeps to the quicker backup's pace adds several times what the slower one carries. The backlog is now also weighed at the path's speed.

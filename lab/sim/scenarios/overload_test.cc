@@ -223,6 +223,20 @@ TEST_F(PayingWriter, LosesLittleTimeInAMoveToItsSlowerBackup) {
   EXPECT_EQ(vm("writer0").record().holder, C.name);
 }
 
+// An answer may need any amount of that work first.
+TEST_F(PayingWriter, GoesOnWorkingWhileABackupMakesUpForAPause) {
+  C.freeze();
+  wait(1500ms);
+  C.wake();
+  const auto last = [this](const Host& host) { return vm("writer0").replica(host.name).durable().number; };
+  for (int i = 0; i < 4; ++i) {
+    const CheckpointNumber before = last(A);
+    wait(500ms);
+    EXPECT_GT(last(A), before + 5) << i;
+  }
+  EXPECT_LT(last(C) + 50, last(A));
+}
+
 TEST_F(Overload, AQuietVmStaysQuickWhileACopyGoesToItsSlowDisks) {
   launch("large", {D.name, E.name, A.name}, {4096, 32});
   world.habits.places = 4096;

@@ -140,12 +140,13 @@ void Holder::keep_heir_close() {
   group_.tell_commit();
   const auto heir = group_.followers().find(leaving_->heir);
   if (!leaving_->warm_since || heir == group_.followers().end()) return;
-  if (heir->second.feeder) heir->second.feeder->keep_within(kHeirBehind / 2);
+  if (group_.state_of(heir->first) != ReplicaState::current) return;
+  heir->second.feeder->keep_within(kHeirBehind / 2);
   if (leaving_->claim) return;
   const bool close = group_.log().bytes_after(heir->second.feeder->applied()) <= kHeirBehind;
   const Duration patience = group_.record().goal.primary ? kCatchUp : timing::kRetry;
   const bool late = context_.now() - *leaving_->warm_since > patience;
-  if (!(close || late) || group_.state_of(heir->first) != ReplicaState::current) return;
+  if (!close && !late) return;
   leaving_->claim =
       group_.record().claimed_by(heir->first, heir->second.promise->route.life, group_.generation());
   leaving_->asked_at = context_.now();

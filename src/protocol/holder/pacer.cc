@@ -29,11 +29,15 @@ bool Pacer::waits_for(const HostId& host) const {
                                             : members_well < record.members.size();
 }
 
-// A disk of its own that is much slower than the others must fall behind, which makes the holder hand over.
 bool Pacer::is_too_far_behind(const HostId& host, const Feeder& feeder) const {
   const Time now = context_.now();
-  return outputs_first_.pays(now) && feeder.vote() && feeder.time_behind(now) > flow::kPayersLag &&
-         !(host == context_.self() && group_.is_much_slower(host));
+  if (!outputs_first_.pays(now) || !feeder.vote()) return false;
+  // An answer may need bulk first. So a long backlog, as after a pause, is left to the slack, which has it
+  // paid back gradually.
+  const Duration behind = feeder.time_behind(now);
+  if (behind <= flow::kPayersLag || behind > flow::kLate) return false;
+  // A disk of its own that is much slower than the others must fall behind, which makes the holder hand over.
+  return host != context_.self() || !group_.is_much_slower(host);
 }
 
 Room Pacer::room() const {
