@@ -1,5 +1,4 @@
 // A busy host feeds one backup late, to share its packets and syncs with other VMs.
-#include "protocol/flow/convoy.h"
 #include "protocol/timing.h"
 #include "sim/scenarios/scenario.h"
 
@@ -109,9 +108,21 @@ TEST_F(Convoys, OnlyAmongBusyNeighboursDoesASwapGoToOneBackupFirst) {
 
 TEST_F(Convoys, TheyGoOnWhenAllCommitsAreSlow) {
   launch("neighbour", {A.name, D.name, E.name});
-  for (Host& host : world.hosts) host.disk.set_latency(2ms);
+  for (Host& host : world.hosts) host.disk.set_latency(4ms);
   wait(1s);
-  EXPECT_GT(longest_lead(), Convoy::kMostPatience);
+  size_t messages = 0;
+  std::set<CheckpointNumber> checkpoints;
+  const auto watch = world.network.add_rule([&](const Packet& packet) {
+    const auto* append = packet.as<Append>();
+    if (append == nullptr || append->route.vm != vm().record().id || packet.to == A.index) return Fate::pass;
+    messages += append->checkpoints.empty() ? 0 : 1;
+    for (const Checkpoint& checkpoint : append->checkpoints) checkpoints.insert(checkpoint.position.number);
+    return Fate::pass;
+  });
+  wait(4s);
+  lift(watch);
+  // Each needs a message to one backup. The other should get many in one.
+  EXPECT_LT(messages, checkpoints.size() * 13 / 10);
 }
 
 }  // namespace
