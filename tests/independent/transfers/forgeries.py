@@ -46,6 +46,8 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
                              ("a proxy's status", replace(told, status=502)),
                              ("a doubt on no list", replace(told, error="in-doubt")),
                              ("a payment called unsent", replace(told, error="not-sent")),
+                             ("a success called gone", replace(told, error="response-gone")),
+                             ("a false status, gone", replace(told, status=502, error="response-gone")),
                              ("a true retry refused", replace(told, error="key-reused")),
                              ("nothing called made", replace(told, reference="new", error="already-made"))]:
             yield "told_the_truth", f"{what} at {outlet}", swapped("lines", told, untrue)
@@ -65,6 +67,10 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
     told = plainly_paid_at(KEYED)
     [arrival] = judge.arrivals[told.reference]
     yield "told_the_truth", "another amount", swapped("arrivals", arrival, replace(arrival, sent="new"))
+    gone = replace(told, status=500, error="response-gone")
+    yield "told_the_truth", "a response dropped at once", replace(
+        swapped("arrivals", None, replace(arrival, status=500, paid=False)),
+        lines=[judge.began[told.run], gone])
     yield "told_the_truth", "an old refusal for a retry", replace(
         swapped("arrivals", None, replace(arrival, status=BUSY)),
         lines=record.lines + [replace(told, status=BUSY)] * 2)

@@ -3,11 +3,12 @@ Each check yields what it finds wrong."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import islice
+from itertools import dropwhile, islice
 
 from independent.transfers.record import BUSY, KEYED, LEDGER, PLAIN, PYTHON, SWAPS, Arrival, Line, Record
 
 FINISH_S, GRACE_S = 5, 30  # What a plain restart gives a program, before SIGTERM and after it.
+KEPT_RESPONSES = 1024
 CUT_OFF = ("abandoned", "no-response")
 
 
@@ -91,6 +92,16 @@ class Judge:
                     or outlet == SWAPS and len({one.run for one in arrivals}) < len(arrivals)):
                 yield f"sent again: {arrivals}"
 
+    def may_be_gone(self, told: Line) -> bool:
+        """The status is its receiver's and no success, and so many later calls have pushed the rest out."""
+        earlier = self.record.lines[:self.record.lines.index(told)]
+        transfer = told.reference.rpartition(".")[0]
+        since = dropwhile(lambda line: (line.kind, line.reference) != ("began", transfer),
+                          (line for line in earlier if line.vm == told.vm))
+        statuses = {one.status for one in self.arrivals.get(told.reference, [])}
+        return (told.status >= 300 and told.status in statuses
+                and len({line.reference for line in since if line.kind == "told"}) > KEPT_RESPONSES)
+
     def told_the_truth(self) -> Iterator[str]:
         """A program gets its receiver's own whole answer, never a proxy's, or a true error of Keel's."""
         for told, count in Counter(self.lines["told"]).items():
@@ -98,6 +109,7 @@ class Judge:
                      if one.outlet != SWAPS or one.run == told.run}
             is_true = {"": (told.status, told.text) in given,
                        "already-made": told.reference in self.paid,
+                       "response-gone": told.error == "response-gone" and self.may_be_gone(told),
                        "in-doubt": told.reference in self.record.doubts,
                        "key-reused": len(self.amounts[told.reference]) > 1}
             if not is_true.get(told.error):
