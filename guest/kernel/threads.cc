@@ -50,13 +50,17 @@ void on_input() {
 
 int64_t next_timer() {
   const int64_t deadline = Timer::next_deadline();
-  return deadline == kNever ? kNever : std::max(deadline + kTimerSlack, timers_rest_until);
+  if (deadline == kNever) return kNever;
+  return std::max(deadline + kTimerSlack, deadline > 0 ? timers_rest_until : 0);
 }
 
 // Timers can fall due faster than they are served, so once they are a turn ahead the threads get one. Shorter
 // rests would each end with an interrupt, and a request sets several timers that are due at once.
+// Those that are set to 0 never rest. They finish what a system call has begun, such as telling the host that
+// a caller has left, and the program's next call must not overtake that.
 void run_timers(int64_t time) {
-  if (time < std::max(Timer::next_deadline(), timers_rest_until)) return;
+  if (time < Timer::next_deadline()) return;
+  if (time < timers_rest_until) return Timer::run_due(0);
   Timer::run_due(time);
   const int64_t lead_left = std::max<int64_t>(timers_lead - (time - timers_ended), 0);
   timers_ended = now();
