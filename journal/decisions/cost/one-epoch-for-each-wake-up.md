@@ -31,4 +31,7 @@ If the thread blocked meanwhile, the guest slept out the rest, and that ended th
 Timers now rest only once they are a millisecond ahead of the threads, then for a whole one, and never while no thread is ready. `timer_settime` went from 8 to 11% of the runner, in three profiles, to under 3%.
 A running guest keeps its old kernel, and gains this at its next restart.
 
+**That change made an older bug likely: a payment made twice.** I took the rests for a matter of speed alone. But one of those timers tells the host that a caller has left, and the caller's retry must not overtake it.
+Rests had allowed that since they were added, and a rest of a whole millisecond has room for a close, a dial and a write. A tester (a model) found it at once. The kernel's own deferred work now never rests.
+
 The runner could instead have refused to set so short a timer. That would have reached old kernels, but made every program's timers late.
