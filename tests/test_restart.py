@@ -287,6 +287,16 @@ def test_a_host_that_cannot_run_the_guest_passes_it_on(cluster, tmp_path, spoil)
     cluster.dev("restart", primary)
 
 
+def test_a_large_vms_move_does_not_wait_for_a_runner_that_never_starts(cluster, tmp_path):
+    """Its heir loads the memory first."""
+    hang = overwrite_with("int pause(void); int main(void) { for (;;) pause(); }")
+    hang(own_runner(cluster, "h2", tmp_path))
+    cluster.create_vm("vm", "starter", memory_mib=128, hosts=["h1", "h2", "h3"])
+    assert cluster.send("vm", "count") == "1"
+    assert keel(cluster, "vm", "move", "vm", "--to", "h2", "--timeout", 20).returncode == REFUSED
+    assert cluster.send("vm", "count") == "2"
+
+
 def test_the_controller_stops_sending_vms_to_a_host_that_cannot_run_them(cluster, tmp_path):
     make_unexecutable(own_runner(cluster, "h2", tmp_path))
     for n in range(4):

@@ -42,6 +42,7 @@ constexpr Duration kRareInputs = 20ms;
 constexpr size_t kEnoughInputs = 32;
 // A move of a VM with no more memory does not wait for that to be loaded.
 constexpr uint32_t kLoadedInAMoment = pages_for(64 * MiB);
+constexpr Duration kPreloaderStart = 1s;
 // A runner puts pages in place no faster than this many threads read them, even from a disk.
 constexpr unsigned kMostUrgentLoaders = 8;
 
@@ -89,6 +90,10 @@ class RunnerMachine final : public Machine {
     on_preloaded_ = std::move(done);
     start_.on_failure = [this](const Error&) { note_preloaded(); };
     link_->preload();
+    // Only a takeover finds out that this host cannot run the guest, and passes it on.
+    finish_timer_.after(kPreloaderStart, [this] {
+      if (link_ && !link_->started()) note_preloaded();
+    });
   }
 
   void begin(MachineStart start) {
