@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import pytest
@@ -144,3 +145,21 @@ def test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_over
             store()
             existed = c.call("GET", f"/v1/vms/{vm}").status != 404
             assert existed or link.getresponse().status == 409
+
+
+def test_a_change_is_tried_again_when_only_another_rollout_has_moved(c):  # noqa: F811
+    def store(revision):
+        record = {"state": "committed", "revision": 0, "driver": "mine", "digest": "", "failure": "",
+                  "vms": [], "others": ["teller"]}
+        body = json.dumps({"last_revision": revision, "rollouts": [record]}).encode()
+        assert c.call("PUT", f"/v1/rollouts?as_of={rollouts(c)['as_of']}", body).status == 200
+
+    c.create_vm("teller", "settle")
+    store(0)
+    with ThreadPoolExecutor() as pool, closing(connect(c, "h1")) as link:
+        moves = pool.submit(lambda: [store(revision) for revision in range(1, 100)])
+        while not moves.done():
+            link.request("POST", "/v1/vms/teller/labels?labels=%7B%7D", headers={"Keel-Rollout": "mine"})
+            answer = link.getresponse()
+            assert (answer.read() and answer.status) == 200
+        moves.result()

@@ -7,7 +7,8 @@ Found by a tester (a model), by reading.
 **Cause.** The check and the swap were two steps.
 
 **Fix.** The swap has the check's result as a condition: the key of the rollouts must still have the revision that the host read. That covers a create, a delete, a size, labels, a site, TCP rules, a start or stop, and a hostname.
-A request that is passed to the VM's holder now takes its driver along, and is checked there. If the condition fails, the host looks again, and answers `overtaken`, or `unavailable` if only another rollout has moved.
+A request that is passed to the VM's holder now takes its driver along, and is checked there. If the condition fails, the host looks again, and answers `overtaken`, or tries the change again if only another rollout has moved. A create gets `unavailable`, which the command retries.
+At first every change got that, and a tester (a model) saw 2 of 106 applies of unrelated files give up, since not all steps of the command retry.
 
 | Option | Why not |
 |---|---|
@@ -22,4 +23,4 @@ While a host reaches etcd only through one of 0.7.0, it makes no such change.
 
 **A mistake on the way,** which a reviewer (a model) found. A swap's success was judged by the record's content, so a change that changed nothing was confirmed though its condition had failed, and fenced nothing.
 
-**Tests.** `test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken`, and `Fencing.AChangeWhoseConditionFailsIsNotConfirmedThoughItChangesNothing`.
+**Tests.** `test_a_create_that_a_host_has_begun_does_not_land_after_its_command_was_overtaken`, `test_a_change_is_tried_again_when_only_another_rollout_has_moved`, and `Fencing.AChangeWhoseConditionFailsIsNotConfirmedThoughItChangesNothing`.

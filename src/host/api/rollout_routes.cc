@@ -116,21 +116,30 @@ bool needs_check(const Exchange& exchange) {
          !exchange.parameter("rollout") && !exchange.parameter("revision");
 }
 
-// A swap whose condition has failed gives `busy`. Then the command has been overtaken, or should try again.
-void explain_failed_condition(const Services& services, const Exchange& original) {
-  original.review_answer([&services, driver = original.request().headers.at(kRolloutHeader),
-                          as_of = original.request().headers.at(kCheckedHeader),
+using Handle = std::function<void(const Exchange&)>;
+
+// A swap whose condition has failed gives `busy`, and has done nothing. Then the command has been overtaken,
+// or another rollout has moved and the change is tried again. A create's body is too large to keep for that.
+void handle_while_allowed(const Services& services, const Exchange& original, const Handle& handle) {
+  const HttpRequest& request = original.request();
+  const bool may_repeat = request.method != "PUT";
+  const HttpFields& headers = request.headers;
+  original.review_answer([&services, handle, may_repeat,
+                          kept = may_repeat ? request : HttpRequest{.headers = headers},
+                          as_of = headers.at(kCheckedHeader),
                           names = original.names()](HttpResponse answer, const HttpRespond& send) {
     const Result<HttpResponse> checked = check_response(answer);
     if (checked || checked.error().code != Errc::busy) return send(std::move(answer));
-    const Exchange exchange({.headers = {{kRolloutHeader, driver}}}, names, send);
-    services.on_core([=, &services] {
-      check_rollout(services, exchange, [=] {
+    const Exchange exchange(kept, names, send);
+    services.on_core([exchange, answer, as_of, may_repeat, handle, &services] {
+      check_rollout(services, exchange, [=, &services] {
         if (exchange.request().headers.at(kCheckedHeader) == as_of) return exchange.respond(answer);
+        if (may_repeat) return handle_while_allowed(services, exchange, handle);
         exchange.refuse(fail(Errc::unavailable, "the rollouts have changed meanwhile; try again"));
       });
     });
   });
+  services.on_worker([original, handle] { handle(original); });
 }
 
 }  // namespace
@@ -163,10 +172,7 @@ void fence_rollouts(Router& router, const Services& services) {
   router.set_condition([&services](const Exchange& exchange, const auto& handle) {
     if (!needs_check(exchange)) return handle(exchange);
     services.on_core([=, &services] {
-      check_rollout(services, exchange, [=, &services] {
-        explain_failed_condition(services, exchange);
-        services.on_worker([=] { handle(exchange); });
-      });
+      check_rollout(services, exchange, [=, &services] { handle_while_allowed(services, exchange, handle); });
     });
   });
 }
