@@ -1,5 +1,6 @@
 """What an original may still do once a copy has replaced it."""
 
+import json
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from harness.connections import create_redis, tunnel
 from https_receiver import Receiver
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
-from test_restart import REFUSED, keel
+from test_restart import keel
 from test_services import Service
 from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 
@@ -203,9 +204,13 @@ def test_no_copy_replaces_an_original_whose_hosts_are_cut_off(start_cluster, tmp
     c.wait_for_vm("copy", lambda vm: vm["protected"])
     c.dev("partition", *far)
 
-    refused = keel(c, "vm", "accept", "copy", "--replace")
-    assert refused.returncode == REFUSED and all(host in refused.stderr for host in far), refused
-    assert review(c, "copy")["held"]
+    def accept(query):  # A command could ask a host that is cut off, and so cannot reach the copy.
+        answer = c.call("POST", "/v1/vms/copy/accept" + query, via=["h1"], timeout=60)
+        return answer.status, json.loads(answer.body)
+
+    status, refusal = accept("?replace=true")
+    assert (status, refusal.get("reason")) == (409, "original_unaware"), refusal
+    assert all(host in refusal["message"] for host in far) and accept("")[1]["held"]
     if remedy == "heal":
         c.dev("heal")
         c.wait_for_vm("ledger", lambda vm: "replaced by its copy" in vm["reason"] or vm["state"] == "halted")
