@@ -16,6 +16,8 @@ PAUSE_S = 0.03
 PATIENCE_S = 0.2  # Before another host is asked as well.
 GIVE_UP_S = 20  # On one connection; a host holds a request for 15 s.
 MOST_AT_ONCE = 12
+# Each takes this thread about 10 ms, so all the tries that wait for a host would stall it as that returns.
+HANDSHAKES_AT_ONCE = 4  # With one host.
 FINISH_S = 20
 NOT_FINAL = (0, 429, 503, 504)
 
@@ -32,6 +34,7 @@ class Clients:
         self.tries: list[Try] = []
         self.served = dict.fromkeys(vms, 0.0)  # When the latest request to be answered was first sent.
         self.idle: dict[str, list[Connection]] = defaultdict(list)
+        self.handshakes = {host: asyncio.Semaphore(HANDSHAKES_AT_ONCE) for host in addresses}
         self.tasks: set[asyncio.Task[Try]] = set()
         self.stop_at = float("inf")
         self.pause_s = PAUSE_S
@@ -120,7 +123,8 @@ class Clients:
             async with asyncio.timeout(GIVE_UP_S):
                 if connection is None:
                     address, port = self.addresses[one.host].split(":")
-                    connection = await asyncio.open_connection(address, int(port), ssl=self.tls)
+                    async with self.handshakes[one.host]:
+                        connection = await asyncio.open_connection(address, int(port), ssl=self.tls)
                 await exchange(connection, one)
             idle.append(connection)
         except (OSError, EOFError):
