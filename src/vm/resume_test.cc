@@ -254,7 +254,7 @@ TEST_P(Resume, APassOverALargeMemoryIsReadAheadOfTheGuest) {
   const int64_t pages = ask("pages");
   const int64_t address = ask("address", 0);
   ask("scribble", 0, pages, 1, 8, 1);
-  const int64_t digest = image_digest(vm->memory, address + address_of(pages / 2), pages / 4);
+  const int64_t digest = image_digest(vm->memory, address + pages / 2 * int64_t{kPageSize}, pages / 4);
   // Loading at leisure begins at the bottom, and so never gets past this.
   const auto ahead = std::make_shared<std::atomic<bool>>(false);
   const auto passed = std::make_shared<std::atomic<bool>>(false);
