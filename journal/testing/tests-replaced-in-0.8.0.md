@@ -43,3 +43,20 @@ A tester (a model) who had not written the changes read every change to an exist
 | `test_arguments_are_kept_unless_replaced_and_are_shown` | It expects `job` and `withdrawn` too | New fields | Yes: still exact |
 | Tests of activities, debts, names, tunnels' attachments, rebuild plans and the ration of handshakes; test guests and the harness | New arguments, functions and options | Interfaces changed | Yes: no assertion changed |
 | Other tests of the gateway, calls, traces, the Python client and failed allocations | Added cases and assertions | The fixes | Stricter |
+
+## With the work on speed and limits
+
+Two more testers (models) read the later changes, and those to the simulator's tests and the mutations above once more. They ran nothing.
+
+| Old test | New test or change | Why | As strict? |
+|---|---|---|---|
+| `test_every_route_pays_once_through_crashes_and_lost_answers` | Its two cases ask for HTTP/2, and a third uses HTTP/1.1 | A workload's calls now use the default | Stricter. It was weaker until the reader noticed |
+| `KnownIssue.ACheckpointWaitsWhileASweepMovesATwentiethOfTheVolume` | `PacedLog.NoCheckpointWaits...`, whose sweeps take simulated time | The log is paced | Stricter: the same load and limit, and the opposite result |
+| `test_a_listed_429_is_tried_again_once_it_has_been_read`, and a retry in `test_call_keys.py` | The retry is declared | A second repeat could pay | The old one pinned the bug. Arrivals are now counted |
+| `Tunnel.EndsWithItsRuleItsCertificateOrItsVm`, and its twin in `test_connections.py` | The tunnel waits for its rule, and exits at a delete | A failed rollout ended it for good | Yes: nothing passes without the rule |
+| Two rebuilds in `test_replaced_originals.py`, and the bulk accept in `test_restores.py` | Dead hosts are declared lost first; a third VM | Both commands refuse more | Yes |
+| `NetworkDevice.NothingLeavesWithoutALease` | Packets stay held | Dropping them lost payments | Yes: none leaves |
+| `CallingVm.RepliesAreKeptForACallerThatIsAwayAndNoLonger` | Its calls now arrive | It missed the mutation `calling-vm-given-up` | Stricter |
+| The judge of transfers | It knows `response-gone`, with three more forgeries | It called that documented answer untrue | Yes: only with the receiver's own status, after 1,024 later legs |
+| The client of `test_promises.py` | Four handshakes at a time with a host | [It stalled itself](the-checks-client-stalled-itself.md) | Yes: the same tries and limits |
+| `Pacing.PagesAreCompressedWhenTheGuestIsHeldBack` | It waits until the guest is held | It failed once on saturated cores | Yes: the same limit |

@@ -1,6 +1,6 @@
 # The first checks of 0.8.0
 
-Six testers (models) worked on a machine whose load was 40 to 200, so none could judge the 3 s.
+Eight testers (models) worked on a machine whose load was 40 to 200, so none could judge the 3 s.
 
 | Part | Code | Result |
 |---|---|---|
@@ -10,9 +10,11 @@ Six testers (models) worked on a machine whose load was 40 to 200, so none could
 | The fixes to calls, the gateway and restores | bc4fca3e | Five finds, of which the fixes had caused four |
 | The fixes to TCP, releases and the kernel | 0b630b4e | Three finds, of which the fixes had caused two. One paid twice |
 | The record | 6c9cca54 | Two runs of 120 s, with 27,376 attempts and 59 faults. Nothing was lost, paid twice or answered wrongly. One VM's probes waited 3.5 s with no failover, which was not traced |
+| The last fixes | 1bdc7eae | Three finds, of which the fixes had caused two. Both lost payments over TCP |
+| The work on speed and limits, and the record | 3d37a0cf | Three finds, all caused by that work or left by its fixes. One paid twice, and so one of two records failed. That one also had a connection stall for 9.7 s, which was not traced. Two half-upgraded runs lost nothing, but failed on time |
 
-**Not checked.** No tester has read the fixes for the last eight finds, the change to stand-ins' seats, or run the store's new sweeps. The fixes' costs have not been timed.
-Most testers' scripts ran against builds without the optimizer, and few ran without their triggers.
+**Not checked.** No tester has read the fixes for the last three finds. The changes to restores, tunnels, the store's pace and urgent copies were only read.
+The first six testers' scripts mostly ran against builds without the optimizer, and few ran without their triggers.
 
 ## Leads
 
@@ -31,5 +33,7 @@ These were judged by reading, but for the first.
 
 ## Not traced
 
-- `tests/independent/test_promises.py` failed once on 26014cdd, and had passed on 0b630b4e. In its window for an export and import, just after a wiped host had restarted,
-  two VMs answered nothing for 3.2 s with no failover. Nothing was lost or repeated. Replies from every host came in clumps, so the test's own client may have stalled. That is a guess.
+- A connection to a VM's address stalled for 4.9 s and for 9.7 s in two runs of random faults, and for 8 and 9.7 s in a half-upgraded cluster whose old hosts were not optimized.
+  One guess is that a next hop which is cut off stays ready for 3.5 s, and that TCP then backs off.
+- A frozen next hop has no limit of age for outbound packets, so it may deliver an aborted payment as it wakes. That is from reading.
+- `change_hostname` ignores a conflict for a hostname that is new to its VM, which a rebuild from an old snapshot may make untrue. That is from reading too.
