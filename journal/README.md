@@ -40,6 +40,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The peer transport](decisions/replication/peer-transport.md)
 - [TLS handshakes](decisions/replication/tls-handshakes.md)
 - [Four waits that are left](decisions/replication/waits-that-are-left.md)
+- [Writers that pay in bursts](decisions/replication/writers-that-pay-in-bursts.md)
 
 ### Failover and placement
 
@@ -57,6 +58,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Restoring the lease store](decisions/failover/lease-store-restore.md)
 - [Going on from one replica](decisions/failover/forced-recovery.md)
 - [Declaring a host lost, and replicas that no record explains](decisions/failover/operator-decisions.md)
+- [Loading a guest's memory ahead of it](decisions/failover/loading-memory-ahead.md)
+- [Starved hosts hand their VMs over](decisions/failover/starved-hosts.md)
 
 ### Storage
 
@@ -74,6 +77,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Applying to the images, and writing them back](decisions/storage/image-write-back.md)
 - [A disk that fails or vanishes ends the daemon's life, not the process](decisions/storage/disk-faults.md)
 - [A store has one place](decisions/storage/a-store-has-one-place.md)
+- [Pacing the log through a sweep](decisions/storage/pacing-the-log.md)
 
 ### A host's threads and CPU
 
@@ -90,6 +94,10 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Waking guests together](decisions/cost/waking-guests-together.md)
 - [What bounds steady, peak and national](decisions/cost/what-bounds-the-peak.md)
 - [The runner's share of an instruction](decisions/cost/runner-share.md)
+- [A cheaper request and call](decisions/cost/a-request-and-its-call.md)
+- [One epoch for each wake-up](decisions/cost/one-epoch-for-each-wake-up.md)
+- [Sharing a turn among a host's VMs](decisions/cost/sharing-a-turn.md)
+- [The bytes of a checkpoint](decisions/cost/the-bytes-of-a-checkpoint.md)
 
 ### Running guests
 
@@ -195,6 +203,8 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Go, Java, Node and Python services on a quiet machine](measurements/services-on-a-quiet-machine.md)
 - [How many timers the product has](measurements/named-durations.md)
 - [What the fixes of 0.4.0 cost](measurements/what-the-fixes-of-0.4.0-cost.md)
+- [Timing 0.8.0](measurements/timing-0.8.0.md)
+- [What the fixes of 0.8.0 cost](measurements/what-the-fixes-of-0.8.0-cost.md)
 
 ## Testing
 
@@ -229,3 +239,4 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Four mutations that escaped](testing/four-mutations-that-escaped.md)
 - [Tests replaced in 0.8.0](testing/tests-replaced-in-0.8.0.md)
 - [The first checks of 0.8.0](testing/the-first-checks-of-0.8.0.md)
+- [The independent check's client stalled itself](testing/the-checks-client-stalled-itself.md)

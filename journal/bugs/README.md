@@ -49,7 +49,9 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Clients, requests and replies
 
+- [A backlog fed itself](clients/a-backlog-fed-itself.md)
 - [A control character hid a response](clients/a-control-character-hid-a-response.md)
+- [A host that is cut from etcd replays a stored reply under old terms](clients/a-cut-off-host-replays-a-stored-reply.md)
 - [A host without etcd kept an old route](clients/a-host-without-etcd-kept-an-old-route.md)
 - [A late try paid after its key was called unused](clients/a-late-try-paid-after-its-key-was-called-unused.md)
 - [A lowered credit cut clients off](clients/a-lowered-credit-cut-clients-off.md)
@@ -119,6 +121,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 ## Failover and repair
 
+- [A backup's pause stopped a payer's other work for seconds](failover/a-backups-pause-stopped-a-payers-work.md)
 - [A crash and a reboot together must pause the VM](failover/a-crash-and-a-reboot-together-must-pause.md)
 - [A dead backup beside a slow one got no stand-in](failover/a-dead-backup-beside-a-slow-one-got-no-stand-in.md)
 - [A distant backup delayed a failover, or prevented it and all repair](failover/a-very-distant-backup-prevents-a-failover.md)
@@ -129,11 +132,14 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A frozen runner kept its VM](failover/frozen-runner-kept-its-vm.md)
 - [A hand-over that waited for etcd prevented the void of a mark](failover/an-open-claim-prevented-a-void.md)
 - [A hand-over to a distant host was always taken back](failover/a-distant-heir-was-never-waited-for.md)
+- [A host that was short of memory kept its VM](failover/a-host-short-of-memory-kept-its-vm.md)
+- [A large VM resumed at once, and was silent while its memory loaded](failover/a-large-vm-was-silent-while-its-memory-loaded.md)
 - [A lossy primary with HTTP outlets kept its VM](failover/a-lossy-primary-with-http-outlets-kept-its-vm.md)
 - [A mark of unknown fate kept a member from counting](failover/a-mark-of-unknown-fate-kept-a-member-out.md)
 - [A member that was marked out could not count again without etcd](failover/a-marked-member-could-not-count-without-etcd.md)
 - [A move from a displaced host to its stand-in became a failover](failover/a-move-from-a-displaced-host-became-a-failover.md)
 - [A move hid the note of commits](failover/a-move-hid-the-note-of-commits.md)
+- [A move waited for a runner that never started](failover/a-move-waited-for-a-runner-that-never-started.md)
 - [A move was given up with a wrong reason](failover/a-move-was-given-up-with-a-wrong-reason.md)
 - [A new controller stalled its host](failover/a-new-controller-stalled-its-host.md)
 - [A paused primary gave way to a backup that could not take over](failover/a-paused-primary-gave-way-to-a-suspect.md)
@@ -152,15 +158,18 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
 - [A slow etcd kept a VM on a narrow link](failover/a-slow-etcd-kept-a-vm-on-a-narrow-link.md)
 - [A stand-in that was still filling was proposed beside a slow backup](failover/a-filling-stand-in-was-proposed-beside-a-slow-backup.md)
+- [A starved host undid an operator's move](failover/a-starved-host-undid-a-move.md)
 - [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
 - [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
 - [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
 - [A VM that only makes calls waited for every bank](failover/a-vm-that-only-calls-waited-for-every-bank.md)
 - [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
 - [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
+- [Another bank's outage kept VMs on a starved host](failover/another-banks-outage-kept-vms-on-a-starved-host.md)
 - [Equal loss on all links deposed primaries](failover/equal-loss-deposed-primaries.md)
 - [Every link seemed 100 ms slow](failover/every-link-seemed-100-ms-slow.md)
 - [No repair came for a second lost backup, or past a controller's broken link](failover/repair-that-never-came.md)
+- [Nudges and queued ticks filled the main thread after two faults](failover/recovery-work-filled-the-main-thread.md)
 - [One client stalled the core](failover/one-client-stalled-the-core.md)
 - [One slow answer called a stand-in](failover/one-slow-answer-called-a-stand-in.md)
 - [One very slow backup silenced a guest for seconds](failover/a-very-slow-backup-silenced-a-guest.md)
@@ -168,6 +177,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [The bank's only answer was waited out](failover/the-banks-only-answer-was-waited-out.md)
 - [Two emptied backups were never refilled](failover/two-emptied-backups-were-never-refilled.md)
 - [Two hosts that were cut off together vouched for each other](failover/two-cut-off-hosts-vouched-for-each-other.md)
+- [Urgent copies stalled a host, and its healthy VMs failed over](failover/urgent-copies-stalled-a-host.md)
 
 ## Disks and stores
 
@@ -196,6 +206,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A returning volume needs room for two stores](storage/a-returning-volume-needs-room-for-two-stores.md)
 - [A second mount moved nothing](storage/a-second-mount-moved-nothing.md)
 - [A second move of a store moved nothing](storage/a-second-move-of-a-store-moved-nothing.md)
+- [A single VM stopped at three quarters of the volume](storage/a-single-vm-stopped-at-three-quarters.md)
 - [A store left its old copy under the mount](storage/a-store-left-its-copy-under-the-mount.md)
 - [A sweep that was behind silenced every VM of its host](storage/sweep-holds-every-vm.md)
 - [After a restart on a full XFS, a store could not use its reserve](storage/a-restart-on-a-full-xfs-lost-the-reserve.md)
@@ -228,6 +239,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A copy from before the first call was not held](recovery/a-copy-from-before-the-first-call-was-not-held.md)
 - [A copy of a copy ran with nothing to accept](recovery/second-copy-runs-unaccepted.md)
 - [A copy took its own mark for another's](recovery/a-copy-took-its-own-mark-for-another.md)
+- [A cut-off original went on confirming after its replacement](recovery/a-cut-off-original-confirmed-after-its-replacement.md)
 - [A deleted original paid beside its copy](recovery/a-deleted-original-paid-beside-its-copy.md)
 - [A failed fence freed the copy](recovery/a-failed-fence-freed-the-copy.md)
 - [A forced recovery chose a replica that could never take over](recovery/recover-chooses-a-non-member.md)
@@ -282,6 +294,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A killed worker took its wake for a robust mutex with it](guests/a-killed-worker-took-its-wake-with-it.md)
 - [A lock outlived its closed descriptor](guests/a-lock-outlived-its-closed-descriptor.md)
 - [A mapped file kept its modification time](guests/a-mapped-file-kept-its-modification-time.md)
+- [A retry without a key overtook its own close, and paid twice](guests/a-retry-overtook-its-close.md)
 - [A signalfd reported a failed child as a success](guests/a-signalfd-reported-a-failed-child-as-a-success.md)
 - [A switch of processes found the page table full](guests/a-switch-found-the-page-table-full.md)
 - [A timer fired before its time of day](guests/a-timer-fired-before-its-time-of-day.md)
@@ -467,6 +480,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [An apply passed a bad release that no request had reached](releases/apply-passes-an-idle-bad-release.md)
 - [An earlier root removed an unpaid batch](releases/an-earlier-root-removed-an-unpaid-batch.md)
 - [An old client makes a worker of an old batch](releases/an-old-client-makes-a-worker-of-an-old-batch.md)
+- [An overtaken apply could still land one change](releases/an-overtaken-apply-landed-one-change.md)
 - [An unchanged root brought back a batch that was paid](releases/unchanged-root-brings-back-a-paid-batch.md)
 - [An unknown entry spoilt an index](releases/an-unknown-entry-spoilt-an-index.md)
 - [An unlisted disk gained and lost batches](releases/an-unlisted-disk-gained-and-lost-batches.md)
@@ -623,8 +637,10 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A crash silenced a payer without keys for 5 s](calls/a-crash-silenced-a-payer-without-keys.md)
 - [A cut response passed as whole over HTTP/2](calls/a-cut-response-passed-as-whole-over-http2.md)
 - [A declined payment was later called `already-made`](calls/a-declined-payment-was-called-already-made.md)
+- [A failover showed the guest an OAuth token](calls/a-failover-showed-the-guest-a-token.md)
 - [A fatal TLS alert passed a cut response as whole](calls/a-fatal-alert-ended-a-body.md)
 - [A given-up call still waited at the called VM, and ran twice](calls/a-given-up-call-still-waited-at-its-callee.md)
+- [A judge did not know `response-gone`](calls/a-judge-did-not-know-response-gone.md)
 - [A key that was owed again kept its first expiry](calls/a-key-that-was-owed-again-expired-early.md)
 - [A login cookie was taken for a balancer's](calls/a-login-cookie-was-taken-for-a-balancers.md)
 - [A retry with a working token got the old token's 401](calls/a-new-token-got-the-old-tokens-401.md)
@@ -716,6 +732,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A blocking send failed when memory was short](connections/a-blocking-send-failed-for-memory.md)
 - [A burst of new connections was reset, or left hanging](connections/a-burst-of-clients-was-reset-or-left-hanging.md)
 - [A close dropped the payment that was just written](connections/a-close-dropped-what-was-just-written.md)
+- [A failed rollout ended a tunnel for good](connections/a-failed-rollout-ended-a-tunnel.md)
 - [A former next hop replayed old payments](connections/a-former-next-hop-replayed-old-payments.md)
 - [A job whose stream never ended counted as finished](connections/a-stream-whose-end-was-lost-ended-clean.md)
 - [A killed tunnel left the guest waiting for ever](connections/a-dead-tunnel-left-the-guest-waiting.md)
@@ -726,9 +743,11 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A service that wrote only inside its requests was called stray](connections/a-write-inside-a-request-was-called-stray.md)
 - [A tunnel dropped bytes that it had acknowledged, when its local peer reset](connections/a-tunnel-dropped-acknowledged-bytes-at-a-reset.md)
 - [A VM took the loopback address for its own](connections/a-vm-took-loopback-for-its-address.md)
+- [An end that was lost beyond a tunnel counted as clean](connections/an-end-that-was-lost-beyond-a-tunnel-was-clean.md)
 - [An urgent byte became part of the payment](connections/an-urgent-byte-joined-the-stream.md)
 - [By a tunnel, a job that paid a closed bank ended clean](connections/a-tunnel-acknowledged-what-it-could-not-deliver.md)
 - [Healthy connections ended or stalled](connections/healthy-connections-ended-or-stalled.md)
+- [Hosts dropped what came before an abort](connections/hosts-dropped-what-came-before-an-abort.md)
 - [Packets kept leaving by a next hop that had lost its uplink](connections/packets-kept-leaving-by-a-dead-next-hop.md)
 - [Removing one rule cut a tunnel's other connections, and removing the last reset no peer](connections/removing-a-rule-cut-too-much-or-too-little.md)
 - [Socket options were accepted and ignored, so kernel TLS sent payments in the clear](connections/kernel-tls-sent-payments-in-the-clear.md)
