@@ -34,7 +34,7 @@ class Clients:
         self.tries: list[Try] = []
         self.served = dict.fromkeys(vms, 0.0)  # When the latest request to be answered was first sent.
         self.idle: dict[str, list[Connection]] = defaultdict(list)
-        self.handshakes = {host: asyncio.Semaphore(HANDSHAKES_AT_ONCE) for host in addresses}
+        self.handshakes = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(HANDSHAKES_AT_ONCE))
         self.tasks: set[asyncio.Task[Try]] = set()
         self.stop_at = float("inf")
         self.pause_s = PAUSE_S
