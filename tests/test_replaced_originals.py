@@ -11,9 +11,10 @@ import pytest
 from harness import BUILD, CommandFailed, wait_for
 from harness.connections import create_redis, tunnel
 from https_receiver import Receiver
+from open_bugs import open_bug
 from test_copy_reviews import review
 from test_old_lease_store import wait_until_status_says_why
-from test_restart import keel
+from test_restart import REFUSED, keel
 from test_services import Service
 from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 
@@ -191,9 +192,7 @@ def test_a_replaced_original_confirms_nothing_over_tcp(start_cluster, tmp_path):
     assert not lets_in()
 
 
-@pytest.mark.network_faults
-@pytest.mark.parametrize("remedy", ["heal", "lose"])
-def test_no_copy_replaces_an_original_whose_hosts_are_cut_off(start_cluster, tmp_path, remedy):
+def cut_off_an_original(start_cluster, tmp_path):
     c = start_cluster(hosts=6, racks=3, lease_members=1)
     c.keel("vm", "create", "ledger", "--program", BUILD / "guests/bookkeeper", "--disk", 1,
            "--hosts", "h4,h5,h6")
@@ -203,6 +202,24 @@ def test_no_copy_replaces_an_original_whose_hosts_are_cut_off(start_cluster, tmp
     c.keel("vm", "import", "copy", tmp_path / "export", "--hosts", "h1,h2,h3")
     c.wait_for_vm("copy", lambda vm: vm["protected"])
     c.dev("partition", *far)
+    return c, far
+
+
+def check_that_the_command_refuses(cluster, far):
+    refused = keel(cluster, "vm", "accept", "copy", "--replace")
+    assert refused.returncode == REFUSED and all(host in refused.stderr for host in far), refused
+
+
+@open_bug("a command that first asks a host which is cut off waits there for its whole timeout", race=True)
+@pytest.mark.network_faults
+def test_the_command_refuses_whichever_host_it_asks_first(start_cluster, tmp_path):
+    check_that_the_command_refuses(*cut_off_an_original(start_cluster, tmp_path))
+
+
+@pytest.mark.network_faults
+@pytest.mark.parametrize("remedy", ["heal", "lose"])
+def test_no_copy_replaces_an_original_whose_hosts_are_cut_off(start_cluster, tmp_path, remedy):
+    c, far = cut_off_an_original(start_cluster, tmp_path)
 
     def accept(query):  # A command could ask a host that is cut off, and so cannot reach the copy.
         answer = c.call("POST", "/v1/vms/copy/accept" + query, via=["h1"], timeout=60)
@@ -216,5 +233,6 @@ def test_no_copy_replaces_an_original_whose_hosts_are_cut_off(start_cluster, tmp
         c.wait_for_vm("ledger", lambda vm: "replaced by its copy" in vm["reason"] or vm["state"] == "halted")
     else:
         c.dev("kill", *far)
+        check_that_the_command_refuses(c, far)
         declare_lost(c, *far)
     assert not review(c, "copy", "--replace")["held"]
