@@ -7,4 +7,5 @@ A TLS connection costs that Python thread 9 to 10 ms. Against a healthy host, 77
 
 **A wrong guess** was that it fought the test's other threads for Python's lock. It is as slow without them, so a process of its own would not help.
 
-**Fix.** At most four handshakes with one host are under way at a time. Every try is still made, its wait for a turn counts, and the limits are the same.
+**Fix.** At most four handshakes with one host are under way at a time. Every try is still made, its wait for a turn counts, and the limits are the same. A returning host no longer meets all those handshakes at once.
+The first version had no turns for a clone's address, which a second reader (a model) noticed.
