@@ -98,6 +98,7 @@ TEST_F(CopySlots, UrgentCopiesRunAFewAtATimeAndAllEndInTime) {
   EXPECT_LE(comparisons.size(), flow::kCopiesAtOnce + flow::kShortUrgentCopies);
   lift(slow);
   std::vector<const Request*> requests;
+  requests.reserve(names.size());
   for (const std::string& name : names) requests.push_back(&clients.send(name, {}, {&A}));
   wait(1s);
   for (const Request* request : requests) EXPECT_TRUE(answered(*request, timing::kTick));

@@ -19,7 +19,7 @@ KEEL_FIELDS(TokenMarks, (1, latest));
 // Any later call, even a read, may fetch what the service has stored of an earlier one.
 std::shared_ptr<TokenUse> Calls::next_token_use(const Call& call) {
   if (terms_of(call.outlet).client_id.empty()) return nullptr;
-  const auto use = std::make_shared<TokenUse>();
+  auto use = std::make_shared<TokenUse>();
   TokenMark& committed = routes_[call.outlet].token;
   if (const auto& last = open_.at(call.id).token_use; last && last->wanted) {
     committed = *last->wanted;
