@@ -304,6 +304,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A write to a file that another process mapped failed after it was made](guests/a-write-failed-after-it-was-made.md)
 - [Closing a listener aborted a guest whose memory was full](guests/closing-a-listener-aborted-a-full-guest.md)
 - [Closing a mapped file dropped its flock](guests/closing-a-mapped-file-dropped-its-flock.md)
+- [Freeing many orphans took minutes](guests/freeing-many-orphans-took-minutes.md)
 - [Freeing pages after a fork ended the VM](guests/freeing-pages-after-a-fork-ended-the-vm.md)
 - [Lent frames stood in a mapping's way](guests/lent-frames-stood-in-a-mappings-way.md)
 - [Loans had no bound](guests/loans-had-no-bound.md)
@@ -512,6 +513,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 
 - [`keel doctor` called outlets the same that differed in `http2`](operations/doctor-missed-an-outlets-transport.md)
 - [`ok-to-stop` overlooked a primary's open call](operations/ok-to-stop-overlooked-a-primarys-call.md)
+- [A command waits at a host that is cut off](operations/a-command-waited-at-a-cut-off-host.md)
 - [A move made a stuck payment look new, and one error look like a failing service](operations/a-move-reset-ages-and-tallies.md)
 - [A reload failed a host's VMs over](operations/a-reload-failed-a-hosts-vms-over.md)
 - [`--yes=false` deleted](operations/yes-false-deleted.md)

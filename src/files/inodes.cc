@@ -183,27 +183,34 @@ void Volume::add_links(Inode inode, int count) {
   });
 }
 
+void Volume::free_orphan(Inode before, Inode orphan) {
+  const Inode next = load(orphan).i_dtime;
+  free_inode(orphan);
+  if (before == 0) fs_->super->s_last_orphan = next;
+  if (before != 0) update(before, [&](ext2_inode_large& fields) { fields.i_dtime = next; });
+}
+
 void Volume::free_orphans(const std::function<bool(Inode)>& in_use) {
   for (Inode before = 0, orphan = fs_->super->s_last_orphan; orphan != 0;) {
     const Inode next = load(orphan).i_dtime;
     if (in_use(orphan)) {
       before = orphan;
     } else {
-      free_inode(orphan);
-      if (before == 0) fs_->super->s_last_orphan = next;
-      if (before != 0) update(before, [&](ext2_inode_large& fields) { fields.i_dtime = next; });
+      free_orphan(before, orphan);
     }
     orphan = next;
   }
 }
 
 void Volume::free_orphans_in_steps(const std::function<bool(Inode)>& in_use) {
-  for (Inode orphan = fs_->super->s_last_orphan; orphan != 0;) {
+  for (Inode before = 0, orphan = fs_->super->s_last_orphan; orphan != 0;) {
     ext2_inode_large fields = load(orphan);
-    if (!in_use(orphan)) {
+    if (in_use(orphan)) {
+      before = orphan;
+    } else {
       if (ext2fs_inode_has_valid_blocks2(fs_, basic(fields)) != 0)
         drop_blocks(orphan, 0, EXT2_I_SIZE(&fields) / kBlockSize + 1);
-      change([&] { free_orphans([orphan](Inode other) { return other != orphan; }); });
+      change([&] { free_orphan(before, orphan); });
     }
     orphan = fields.i_dtime;
   }

@@ -207,5 +207,37 @@ TEST(Volume, AScatteredFileIsCutInASmallTransaction) {
   expect_sound(disk.stored);
 }
 
+TEST(Volume, ManyOrphansAreFreedInOnePass) {
+  struct CountedReads : Blocks {
+    uint32_t count() const override { return stored.count(); }
+    void read(uint32_t block, Block& out) const override {
+      ++reads;
+      stored.read(block, out);
+    }
+    void write_together(const BlockMap& blocks) override { stored.write_together(blocks); }
+    SparseDisk stored{GiB / kBlockSize};
+    mutable size_t reads = 0;
+  } disk;
+  constexpr size_t kFiles = 2000;
+  const auto is_open = [](Inode inode) { return inode % 3 == 0; };
+  Volume volume(disk, Volume::Start::format, no_clock);
+  const uint64_t room = volume.usage().free_inodes;
+  size_t open = 0;
+  for (size_t made = 0; made < kFiles; ++made) {
+    volume.change([&] {
+      const Inode file = volume.make({kRoot, "log"}, S_IFREG);
+      volume.remove({kRoot, "log", file});
+      open += is_open(file) ? 1 : 0;
+    });
+  }
+  disk.reads = 0;
+  volume.free_orphans_in_steps(is_open);
+  EXPECT_LT(disk.reads, 15 * kFiles);
+  EXPECT_EQ(volume.usage().free_inodes, room - open);
+  volume.free_orphans_in_steps([](Inode) { return false; });
+  EXPECT_EQ(volume.usage().free_inodes, room);
+  expect_sound(disk.stored);
+}
+
 }  // namespace
 }  // namespace keel::files

@@ -181,6 +181,7 @@ class Volume {
   void change_parent(Inode folder, Inode from, Inode to);
   void add_links(Inode inode, int count);
   void free_inode(Inode inode);
+  void free_orphan(Inode before, Inode orphan);  // `before` leads to it in the list, or is 0.
   void drop_blocks(Inode inode, uint64_t first, uint64_t end);
 
   Blocks& disk_;

@@ -75,7 +75,6 @@ void await_copies() {
   std::vector<uint32_t> owner = ids_in(launch().variable(kUserVariable).value_or(kRootsIds));
   owner.resize(2);
   receiver.emplace(volume(), owner[0], owner[1]);
-  // To free an orphan takes a walk over all of them.
   for (; receiver->state() == State::untidy; free_orphans()) tidy();
   piece_watcher = [] { timer.set(0); };
 }
